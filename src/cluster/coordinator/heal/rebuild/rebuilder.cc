@@ -6,6 +6,7 @@
 
 #include "cluster/coordinator/core/holdings/holding.h"
 #include "cluster/coordinator/core/holdings/search.h"
+#include "cluster/coordinator/core/withdrawn_roots.h"
 #include "cluster/coordinator/fleet/claim.h"
 #include "cluster/coordinator/heal/rebuild/remake.h"
 #include "cluster/coordinator/heal/rebuild/slow_holders.h"
@@ -283,12 +284,12 @@ Task<Rebuilder::Epoch> Rebuilder::Open(JobId job) {
 
 Task<> Rebuilder::Remake(Epoch epoch, SegmentList lost) {
   ShuffleSpec spec = co_await SpecForRemaking(*coordinator_, epoch.job);
-  if (epoch.document) {
-    spec.cells = epoch.document->rest().cells();
-    co_await RemakeSegments(*coordinator_, std::move(spec), std::move(lost));
-  } else {
-    co_await RemakeEpoch(*coordinator_, std::move(spec), epoch.job.document());
-  }
+  if (epoch.document) spec.cells = epoch.document->rest().cells();
+  Task<> withdrawal = UntilRootWithdrawn(*coordinator_, epoch.job, spec.datasets);
+  Task<> remake = epoch.document
+                      ? RemakeSegments(*coordinator_, std::move(spec), std::move(lost))
+                      : RemakeEpoch(*coordinator_, std::move(spec), epoch.job.document());
+  co_await Race(*host_, std::move(remake), std::move(withdrawal));
   failed_at_.erase(JobId(epoch.job.id()));
   refusals_.erase(JobId(epoch.job.id()));
 }
