@@ -24,10 +24,13 @@ bool IsLive(const Members& members, WorkerId id) {
 
 // The first worker that is back from a reboot speaks for the rest, which would seem to be on
 // another host.
-void NoteReboot(auto& entries, uint64_t old_kernel, uint64_t new_kernel) {
+void NoteReboot(auto& entries, const Members& members, uint64_t old_kernel, uint64_t new_kernel) {
   const auto all = std::views::values(entries);
   if (old_kernel == 0 || std::ranges::count(all, new_kernel, &WorkerList::Entry::kernel_mark) > 0)
     return;
+  for (const auto& [id, member] : members) {
+    if (member.live && member.site.kernel_mark == old_kernel) return;  // The worker has only moved.
+  }
   for (WorkerList::Entry& entry : all) {
     if (entry.kernel_mark() == old_kernel) entry.set_kernel_mark(new_kernel);
   }
@@ -74,7 +77,7 @@ bool WorkerList::EnrolOne(const Member& member, std::vector<WorkerId>& silent,
   const bool has_moved = entry.name() != member.name() || origin != member.site;
   NoteReplaceable(member, is_known, silent, members);
   if (!has_moved) return displaces;
-  NoteReboot(entries_, origin.kernel_mark, member.site.kernel_mark);
+  NoteReboot(entries_, members, origin.kernel_mark, member.site.kernel_mark);
   Describe(member, entry);
   std::erase(struck_off_, uint64_t{member.id()});
   for (const WorkerId id : std::exchange(silent, {})) {

@@ -126,6 +126,14 @@ TEST(WorkerList, ARebootedHostIsNotTakenForASecondOne) {
   WorkerList list(stored);
   list.Merge(members);
   EXPECT_EQ(list.entries().at(WorkerId(2)).kernel_mark(), 8);
+
+  Member& stays = members[WorkerId(2)] = back;
+  stays.heartbeat.mutable_peer()->set_id(2);
+  stays.heartbeat.set_name("2");
+  back.site.kernel_mark = 9;
+  list.Merge(members);
+  EXPECT_EQ(list.entries().at(WorkerId(1)).kernel_mark(), 9);
+  EXPECT_EQ(list.entries().at(WorkerId(2)).kernel_mark(), 8);
 }
 
 }  // namespace
