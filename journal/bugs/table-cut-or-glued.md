@@ -15,3 +15,7 @@ fields is refused. Asking every row for the header's width would be simpler, but
 
 **Cost.** One comparison for each row. A cut within the last field cannot be seen, since that is also a sound file without its last LF.
 Nor can a header that is glued to a row of a single column, since a sentence may end with that word.
+
+**What failed.** The first fix compared the last row with the first rows of the part that one reader had cut. So a ragged `.tsv` file was refused
+or not depending on the number of threads, which the fuzzer of inputs found. Now only the file's first rows count
+(`test_only_the_first_rows_say_how_wide_the_last_must_be`).

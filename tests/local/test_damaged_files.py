@@ -98,6 +98,12 @@ def test_a_table_that_ends_within_a_row_is_refused(shuffler, file, header, flags
         assert shuffler.result["records"] == rows
 
 
+def test_only_the_first_rows_say_how_wide_the_last_must_be(shuffler):
+    """The file is large enough for several readers."""
+    shuffler.shards({"a.tsv": b"1\t2\t3\n" * 9 + b"4\t5\n" + b"1\t2\t3\n" * 5_000_000 + b"6\t7"})
+    assert shuffler.result["records"] == 5_000_011
+
+
 def test_a_ragged_table_may_end_with_a_short_row(shuffler):
     shuffler.shards({"a.csv": b"id,text,note\n1,one,odd\n2,two\n3,three"})
     assert shuffler.result["records"] == 3

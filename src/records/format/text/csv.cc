@@ -256,7 +256,7 @@ class CsvCutter final : public SiftingCutter {
              "the next here. Give the files one by one, or put an LF before that header");
     }
     if (text.offset + end != given_lf_end()) {
-      if (widths_.wants_rows()) widths_.Add(row);
+      if (widths_.wants_rows()) widths_.Add(widths_.Unseen(row, text.offset + begin));
     } else if (widths_.IsStump(row)) {
       Refuse(text.offset + begin, "{}", kStump);
     }

@@ -26,6 +26,11 @@ class LinesCutter final : public Cutter {
         tsv_(extension_ == "tsv"),
         follows_part_(file.follows_part()) {}
 
+  std::optional<Preamble> ReadPreamble(std::string_view /*head*/, bool /*at_end*/) override {
+    from_start_ = true;
+    return Preamble{};
+  }
+
   void CheckGuess(std::string_view /*header*/, std::string_view below) const override {
     if (LooksBinary(below, tsv_ || extension_ == "txt")) Refuse(0, "{}{}", kBinaryData, kOrAsLines);
     if (const auto cause = ForeignLineEnds(below, ToleratedEnds(below))) {
@@ -80,33 +85,43 @@ class LinesCutter final : public Cutter {
 
   void CheckLength(uint64_t /*file_bytes*/) const override { RefuseBreaks(as_quoted_); }
 
-  // This ends at the first quote that breaks the rules, which in plain text comes soon.
+  // This ends after the first rows, and at the first quote that breaks the rules, which in plain
+  // text comes soon.
   void CheckWholeFile(const std::function<std::string_view()>& next_bytes) const override {
-    if (!as_quoted_.met_break()) return;
     QuotedReading whole;
-    for (uint64_t offset = 0; whole.quotes();) {
+    RowWidths widths = widths_;
+    const auto wants_rows = [&] { return last_row_ && !from_start_ && widths.wants_rows(); };
+    for (uint64_t offset = 0; wants_rows() || (as_quoted_.met_break() && whole.quotes());) {
       const std::string_view bytes = next_bytes();
       const size_t mark =
           offset == 0 && bytes.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
       whole.Add(bytes.empty() ? "\n" : bytes.substr(mark), offset + mark);
+      if (wants_rows()) widths.AddLines(bytes.substr(mark));
       if (bytes.empty()) break;
       offset += bytes.size();
     }
-    RefuseBreaks(whole);
+    if (as_quoted_.met_break()) RefuseBreaks(whole);
+    RefuseStump(widths);
   }
 
  private:
+  struct UnendedRow {
+    uint64_t offset = 0;
+    std::string text;
+  };
+
+  // Only the file's first rows count, so that the readers of all parts decide alike.
   void CheckLastRow(std::string_view text, uint64_t offset) {
     const bool unended = !text.empty() && offset + text.size() == given_lf_end();
     const size_t last = text.rfind('\n', text.size() - (unended ? 2 : 1)) + 1;
-    for (size_t begin = 0; begin < last && widths_.wants_rows();) {
-      const size_t size = text.find('\n', begin) + 1 - begin;
-      widths_.Add(text.substr(begin, size));
-      begin += size;
-    }
-    if (unended && widths_.IsStump(text.substr(last))) {
-      Refuse(offset + last, "{}{}", kStump, kOrAsLines);
-    }
+    if (from_start_) widths_.AddLines(widths_.Unseen(text.substr(0, last), offset));
+    if (unended) last_row_ = {.offset = offset + last, .text = std::string(text.substr(last))};
+    RefuseStump(widths_);
+  }
+
+  void RefuseStump(const RowWidths& widths) const {
+    if (last_row_ && widths.IsStump(last_row_->text))
+      Refuse(last_row_->offset, "{}{}", kStump, kOrAsLines);
   }
 
   void FollowQuotes(std::string_view text, uint64_t offset) {
@@ -146,7 +161,9 @@ class LinesCutter final : public Cutter {
   bool tsv_;
   bool follows_part_;
   QuotedReading as_quoted_;
+  bool from_start_ = false;
   RowWidths widths_{"\t", Quotes::kNone};
+  std::optional<UnendedRow> last_row_;
 };
 
 class LinesFormat final : public RecordFormat {

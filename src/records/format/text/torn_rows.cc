@@ -117,6 +117,26 @@ void RowWidths::Add(std::string_view row) {
   narrowest_ = std::min(narrowest_, Of(row));
 }
 
+std::string_view RowWidths::Unseen(std::string_view rows, uint64_t offset) {
+  const uint64_t end = offset + rows.size();
+  rows.remove_prefix(std::clamp(seen_end_, offset, end) - offset);
+  seen_end_ = std::max(seen_end_, end);
+  return rows;
+}
+
+void RowWidths::AddLines(std::string_view bytes) {
+  for (const char byte : bytes) {
+    if (!wants_rows()) return;
+    if (byte == '\n') {
+      Add(std::exchange(line_, {}) + byte);
+    } else if (separators_.find(byte) != std::string::npos) {
+      line_ += byte;
+    } else if (!line_.starts_with('x') && kBlanks.find(byte) == std::string::npos) {
+      line_.insert(0, "x");
+    }
+  }
+}
+
 size_t RowWidths::Of(std::string_view row) const {
   return FirstRow(row, separators_, quotes_).fields.size();
 }

@@ -76,7 +76,10 @@ class RowWidths {
       : separators_(std::move(separators)), quotes_(quotes) {}
 
   [[nodiscard]] bool wants_rows() const { return rows_ < kRowsMax; }
+  // Rows that a batch had no room for come again. This leaves them out the second time.
+  std::string_view Unseen(std::string_view rows, uint64_t offset);
   void Add(std::string_view row);
+  void AddLines(std::string_view bytes);  // Rows without quotes, in pieces of any size.
 
   [[nodiscard]] size_t Of(std::string_view row) const;
   // Whether the row has fewer fields than all that were added.
@@ -89,6 +92,8 @@ class RowWidths {
   Quotes quotes_;
   size_t rows_ = 0;
   size_t narrowest_ = SIZE_MAX;
+  uint64_t seen_end_ = 0;
+  std::string line_;  // The separators of an unfinished line, and a letter if it has text.
 };
 
 }  // namespace eshuf
