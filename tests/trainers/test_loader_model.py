@@ -71,6 +71,7 @@ class Ranks:
         self.consumed, self.loaded, self.loops = 0, None, []
         self.looked = False  # A loop has taken just one batch from the loaded position.
         self.takes_looks = False
+        self.refusal = None  # Of the next loop, since a saved state would not fit it.
         self.described = None  # The loop whose position the state has.
 
     def load(self, state, consumed):
@@ -80,6 +81,7 @@ class Ranks:
             loader.load_state_dict(state)
         self.consumed, self.loaded, self.looked = consumed, consumed, False
         self.loops, self.described, self.takes_looks = [], None, False
+        self.refusal = None
 
     def set_epoch(self, number):
         for loader in self.loaders:
@@ -87,19 +89,26 @@ class Ranks:
         self.consumed, self.described = self.loaded or 0, None
 
     def start(self, count):
-        if self.loaded and self.looked and all(each.ended for each in self.loops):
+        is_unclear = self.loaded and self.looked and all(each.ended for each in self.loops)
+        if self.refusal or is_unclear:
             for loader in self.loaders:
-                with pytest.raises(RuntimeError, match="one batch from the loaded state"):
+                with pytest.raises(RuntimeError, match=self.refusal or "one batch from the loaded"):
                     next(iter(loader))
             return
         self.consumed = self.loaded or 0
         iterators = [iter(loader) for loader in self.loaders]
         self.described = SimpleNamespace(iterators=iterators, given=0, ended=False)
+        self.described.bypassed = self.described.saved = False
         self.described.next = self.described.consumed = self.consumed
         self.loops.append(self.described)
         self.advance(self.described, count)
 
     def advance(self, loop, count):
+        if loop.bypassed:
+            for each in loop.iterators:
+                with pytest.raises(RuntimeError, match="of another loop"):
+                    next(each)
+            return
         start = loop.next
         left = plain_batches(ORDER, self.size, self.tail, start) if start < len(ORDER) else []
         for expected in left[:count]:
@@ -128,9 +137,12 @@ class Ranks:
         if loop.ended:
             return
         loop.ended, latest = True, self.described
-        others = [each for each in self.loops if not each.ended]
-        if loop.given == 1 and loop.consumed < len(ORDER) and not others:
-            self.takes_looks |= bool(plain_batches(ORDER, self.size, self.tail, loop.consumed))
+        if loop.bypassed:
+            return
+        if loop.given == 1 and self.has_more(loop.consumed) and all(x.ended for x in self.loops):
+            self.takes_looks = True
+            self.refusal = "would skip a batch" if loop.saved else self.refusal
+        others = self.running()
         if latest is loop and loop.given < 2 and others:
             self.described = max(others, key=lambda each: (each.given, each.consumed))
         elif latest and not latest.ended and latest.given < 2 <= loop.given:
@@ -140,12 +152,32 @@ class Ranks:
     def leave(self):
         self.end(loop := self.loops.pop())
         loop.iterators.clear()
-        if self.refuses:
+        if self.refuses or loop.bypassed:
             gc.collect()  # An error's traceback holds its loop.
 
+    def has_more(self, consumed):
+        return consumed < len(ORDER) and plain_batches(ORDER, self.size, self.tail, consumed)
+
+    def running(self):
+        return [each for each in self.loops if not each.ended and not each.bypassed]
+
     def states(self):
-        """Without saving them, which would bind the later loops."""
-        return [loader._position.place().saved() for loader in self.loaders]
+        """They are refused if it is unclear which loop trains."""
+        if latest := self.described:
+            rivals = [each for each in self.running() if each.consumed != self.consumed]
+            if (latest.ended or latest.given < 2) and any(each.given > 1 for each in rivals):
+                for loader in self.loaders:
+                    with pytest.raises(RuntimeError, match="of another loop"):
+                        loader.state_dict()
+                return []
+            for each in rivals:
+                each.bypassed = True
+            if latest.ended and not self.has_more(self.consumed):
+                self.refusal = "would leave this loop out"
+            elif latest.given == 1 and all(each.ended for each in self.loops):
+                self.refusal = "would skip a batch"
+            latest.saved = True
+        return [loader.state_dict() for loader in self.loaders]
 
 
 @pytest.mark.parametrize("seed", range(12))
@@ -172,8 +204,8 @@ def test_any_sequence_of_calls_follows_the_model(epoch, seed):
                 ranks = Ranks(epoch, dice)
                 ranks.load(*saved[-1])
         states = ranks.states()
-        assert {state["consumed"] for state in states} == {ranks.consumed}
-        if ranks.consumed != saved[-1][1]:
+        assert all(state["consumed"] == ranks.consumed for state in states)
+        if states and ranks.consumed != saved[-1][1]:
             saved.append((dice.choice(states), ranks.consumed))
 
 
@@ -342,8 +374,10 @@ def test_a_look_within_a_loop_does_not_move_its_state(epoch, kind):
     with pytest.raises(RuntimeError, match="of another loop"):
         owner.state_dict()
     assert (next(loop), owner.state_dict()["consumed"]) == (EXPECTED[3], 4 * SIZE)
-    with pytest.raises(RuntimeError, match="of another loop"):
-        next(kept)
+    for _ in range(2):
+        with pytest.raises(RuntimeError, match="of another loop"):
+            next(kept)
+    assert [list(loop), list(loader)] == [EXPECTED[4:], EXPECTED]
 
 
 def test_a_loop_is_refused_after_the_state_of_a_look_was_saved(epoch):
