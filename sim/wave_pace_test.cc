@@ -1,4 +1,5 @@
 // What a worker that is slow for a moment, or a little for good, costs a job in waves.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <functional>
@@ -15,6 +16,7 @@ constexpr uint64_t kJobBytes = kMachines * 24'000'000;
 struct Slowdown {
   double slowness = 1;  // Of what one machine receives.
   Duration lasts = 1h;
+  bool all_stall = false;  // Each at times of its own, for an eighth of the time.
 };
 
 struct Cost {
@@ -30,12 +32,24 @@ Task<> Slow(Cluster& cluster, Slowdown slowdown) {
   link.slowness = 1;
 }
 
+Task<> StallNowAndThen(Cluster& cluster, Process& worker) {
+  while (true) {
+    co_await cluster.client.Sleep(cluster.world.dice().UpTo(49s));
+    ++worker.pauses;
+    co_await cluster.client.Sleep(3500ms);
+    --worker.pauses;
+  }
+}
+
 Task<> Measure(Slowdown slowdown, Cost& cost, Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", kJobBytes, 140 * kMachines);
   co_await cluster.client.Sleep(30s);
   const uint64_t sent_before = cluster.BytesSent();
   TaskGroup fault(cluster.client);
   fault.Spawn(Slow(cluster, slowdown));
+  for (Server* worker : cluster.Workers()) {
+    if (slowdown.all_stall) fault.Spawn(StallNowAndThen(cluster, worker->process));
+  }
   cost.seconds = co_await TimeJob(api, "data", "1");
   cost.sent = static_cast<double>(cluster.BytesSent() - sent_before) / kJobBytes;
 }
@@ -67,6 +81,12 @@ TEST(WavePace, AReceiverAtTwoThirdsOfTheSpeedDoesNotSetThePace) {
   const Cost cost = CostOf({.slowness = 1.5});
   EXPECT_TRUE(cost.events.contains("second_attempts"));
   EXPECT_LT(cost.seconds, 1.35 * 52);
+}
+
+// Expected to fail, see journal/bugs/brief-stalls-add-up.md.
+TEST(OpenBug, BriefStallsOfDifferentWorkersDoNotAddUp) {
+  const double seconds = CostOf({.all_stall = true}).seconds;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(seconds, 1.35 * 52), "seconds");
 }
 
 }  // namespace
