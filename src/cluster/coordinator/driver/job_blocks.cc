@@ -34,6 +34,7 @@ Task<JobBlocks> JobBlocks::Of(Host& host,
   }
   BlockSizes& sizes = blocks.sizes_;
   sizes.partition_bytes_mean = DivideUp(blocks.partition_bytes_, std::max(blocks.size(), 1U));
+  sizes.bytes_mean = blocks.input_.bytes() / std::max(blocks.size(), 1U);
   sizes.records = blocks.likely_output_.records();
   sizes.homes = places.size();
   sizes.all_stored = std::ranges::none_of(blocks.datasets_, &PackedDataset::any_in_place);

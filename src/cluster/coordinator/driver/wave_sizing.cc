@@ -93,7 +93,10 @@ bool SizeRuns(const pb::ExchangeJob& job, const BlockSizes& blocks, WavePlan& pl
       std::max<uint64_t>(std::min({sizing.cores / kCoresForEachTask, pull_bytes / kPullBytesWanted,
                                    kTasksAmple / workers}),
                          1);
-  return pull_bytes >= kPullBytesMin && plan.waves.count() >= kWavesMin;
+  // A sample makes no more pulls than all of its input would. That is worth it to spare the disks.
+  const bool is_large_sample = job.bytes() / workers > sizing.memory.total_bytes &&
+                               stripe * blocks.bytes_mean / workers >= kPullBytesMin;
+  return (pull_bytes >= kPullBytesMin || is_large_sample) && plan.waves.count() >= kWavesMin;
 }
 
 bool SizeTasks(const pb::ExchangeJob& job, WavePlan& plan) {

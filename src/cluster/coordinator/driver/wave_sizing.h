@@ -12,6 +12,7 @@ namespace eshuf {
 // What sizing needs to know of a job's blocks.
 struct BlockSizes {
   uint64_t records = 0;               // That the epoch is likely to have.
+  uint64_t bytes_mean = 0;            // Of a whole block, whatever the epoch takes of it.
   uint64_t partition_bytes_mean = 0;  // What a block takes in a partition task.
   uint64_t partition_bytes_max = 0;
   uint64_t homes = 0;  // The workers on which they were first stored.

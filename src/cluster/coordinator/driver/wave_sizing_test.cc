@@ -25,6 +25,7 @@ struct Bed {
   bool crowded = false;
   uint64_t bytes_ahead = 0;
   bool has_longest_record = false;
+  uint64_t input_for_each_byte = 1;
 };
 
 void Check(const Bed& bed) {
@@ -36,12 +37,13 @@ void Check(const Bed& bed) {
   pb::ExchangeJob job;
   job.set_bytes(bed.workers * bed.bytes_each);
   job.set_records(job.bytes() / bed.record_bytes);
-  job.set_slots(DivideUp(job.bytes(), memory.BlockBytes()));
+  job.set_slots(DivideUp(job.bytes() * bed.input_for_each_byte, memory.BlockBytes()));
   job.set_cells(ChooseCells(cluster.roster, job.records(), job.bytes()));
   const uint64_t block =
       PartitionBytesFor(memory.BlockBytes() / bed.record_bytes, memory.BlockBytes());
   const uint64_t largest = block + (bed.has_longest_record ? memory.RecordBytesMax() : 0);
   const BlockSizes blocks{.records = job.records(),
+                          .bytes_mean = memory.BlockBytes(),
                           .partition_bytes_mean = block,
                           .partition_bytes_max = largest,
                           .homes = bed.workers};
@@ -84,6 +86,17 @@ TEST(WaveSizing, JobsGoInWavesWhereverTheirPullsStayWorthWhile) {
        }) {
     Check(bed);
   }
+}
+
+TEST(WaveSizing, ALargeMixtureThatTakesLittleOfEachBlockGoesInWaves) {
+  Check({.what = "a twentieth",
+         .workers = 8,
+         .memory_bytes = 32 * kMB,
+         .cores = 1,
+         .bytes_each = 256 * kMB,
+         .pull_bytes_min = 64'000,
+         .has_longest_record = true,
+         .input_for_each_byte = 20});
 }
 
 TEST(WaveSizing, ARecordOfTheGreatestLengthFitsBesideTheOrderTasks) {
