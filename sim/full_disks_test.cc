@@ -70,6 +70,19 @@ TEST(FullDisks, RoomIsGatheredForALostSegmentThatFitsOnNoDisk) {
   }
 }
 
+Task<> SubmitAsTheDisksGrow(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 1'000'000, 10);
+  for (Server* worker : cluster.Workers()) worker->disk.sizes.insert(worker->disk.UsedBytes());
+  co_await cluster.client.Sleep(5s);
+  EXPECT_TRUE((co_await Try(TimeJob(api, "data", "1"))).Is(ErrorKind::kInvalid));
+  for (Server* worker : cluster.Workers()) worker->disk.sizes.clear();
+  co_await TimeJob(api, "data", "1");
+}
+
+TEST(FullDisks, AJobIsNotRefusedJustAfterTheDisksHaveGrown) {
+  EXPECT_EQ(Play(1, {}, SubmitAsTheDisksGrow).violation, "");
+}
+
 // The epoch has 21 MB, which is more than any one disk.
 TEST(FullDisks, OneBlockIsRepeatedBeyondTheSizeOfADisk) {
   const auto make_scenario = [](uint64_t seed) {

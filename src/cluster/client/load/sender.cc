@@ -54,8 +54,9 @@ Task<> Ask(RpcClient& rpc, const pb::Peer& worker, Duration patience, const Mess
 Task<std::optional<Placer::Choice>> Setbacks::Choose(const pb::Blob& blob) {
   if (const std::optional<Placer::Choice> choice = session_->placer().Choose(blob, failed_workers_))
     co_return choice;
-  // A worker that is only left alone for a while gets a last try.
-  GiveUpIfLate(session_->grant().waits_for().empty() ? kShunMax + 1s : 0s);
+  // A worker that is only left alone for a while gets a last try. So does one that has just
+  // recovered, of which the news takes a few seconds.
+  GiveUpIfLate(kShunMax + 1s);
   session_->Complain();
   co_await session_->host().Sleep(50ms);
   co_return std::nullopt;

@@ -145,6 +145,8 @@ Task<std::optional<StoredJob>> Dispatcher::Submit(JobRequest request, const pb::
   job.set_large(IsLarge(capacity(), std::max(job.input_bytes(), BytesAsStored(job))));
   if (job.large()) co_await board_->Refresh();
   job.set_disk_bytes(PeakDiskBytes(job, coordinator_->fleet.roster.CopiesPossible(job.copies())));
+  // A refusal is final, so it must not rest on heartbeats from before the request.
+  if (CanNeverFit(job, request.inputs)) co_await coordinator_->host.Sleep(kSpaceShownWithin);
   CheckRoom(job, request.inputs, team);
   if (team.jobs_max() == 0) {
     co_await ClaimJobSlot(coordinator_->host, coordinator_->catalog.meta, job.team(), quota);
@@ -156,16 +158,23 @@ Task<std::optional<StoredJob>> Dispatcher::Submit(JobRequest request, const pb::
   co_return stored;
 }
 
+uint64_t Dispatcher::DiskBytesOf(const std::vector<StoredDataset>& inputs) const {
+  return InputDiskBytes(
+      inputs, coordinator_->fleet.roster.CopiesPossible(coordinator_->options.DocumentCopies()));
+}
+
+bool Dispatcher::CanNeverFit(const Record& job, const std::vector<StoredDataset>& inputs) {
+  return capacity().workers != 0 && capacity().is_all_known &&
+         job.disk_bytes() + DiskBytesOf(inputs) > capacity().disk_total_bytes;
+}
+
 void Dispatcher::CheckRoom(const Record& job, const std::vector<StoredDataset>& inputs,
                            const pb::TeamRecord& team) {
-  const uint64_t input_bytes = InputDiskBytes(
-      inputs, coordinator_->fleet.roster.CopiesPossible(coordinator_->options.DocumentCopies()));
-  if (capacity().workers != 0 && capacity().is_all_known &&
-      job.disk_bytes() + input_bytes > capacity().disk_total_bytes) {
+  if (CanNeverFit(job, inputs)) {
     throw Error(ErrorKind::kInvalid,
                 "the job can never fit: it needs {} of disk besides the {} that its input takes, "
                 "and the workers have {} in all",
-                FormatSize(job.disk_bytes()), FormatSize(input_bytes),
+                FormatSize(job.disk_bytes()), FormatSize(DiskBytesOf(inputs)),
                 FormatSize(capacity().disk_total_bytes));
   }
   // The board lags, but refuses most of those that would find no slot, and without a read.

@@ -79,6 +79,8 @@ class Dispatcher {
 
   const Capacity& capacity();
   std::vector<Verdict> JudgeAmongAll(JobQueue queue);
+  [[nodiscard]] uint64_t DiskBytesOf(const std::vector<StoredDataset>& inputs) const;
+  bool CanNeverFit(const pb::JobRecord& job, const std::vector<StoredDataset>& inputs);
   void CheckRoom(const pb::JobRecord& job, const std::vector<StoredDataset>& inputs,
                  const pb::TeamRecord& team);
   void Place(pb::JobRecord& job);
