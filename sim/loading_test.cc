@@ -106,7 +106,7 @@ TEST(Loading, ALoadTriesOnceMoreBeforeItGivesUp) {
 Task<> FailOneDiskDuringALoad(Cluster& cluster) {
   while (PlacesOf(cluster, kBlocks).empty()) co_await cluster.client.Sleep(1ms);
   ++cluster.Workers().front()->disk.read_failures;
-  co_await cluster.client.Sleep(116s);
+  co_await cluster.client.Sleep(119s);
   --cluster.Workers().front()->disk.read_failures;
 }
 
@@ -115,9 +115,7 @@ Task<> LoadUntilADiskIsBack(Duration delay, Cluster& cluster, ApiClient& api) {
   TaskGroup fault(cluster.client);
   fault.Spawn(FailOneDiskDuringALoad(cluster));
   const Result<> loaded = co_await Try(AddDataset(api, "data", 100'000, 60));
-  // A worker tests its disk every 10 s, so the cluster may not know yet that it is back.
-  EXPECT_THAT(loaded.ok() ? "loaded" : loaded.error().what(),
-              testing::MatchesRegex("loaded|the load has waited 120 s for .*"));
+  EXPECT_TRUE(loaded.ok()) << loaded.error().what();
 }
 
 TEST(Loading, BlocksThatHaveOnlyWaitedGetALastTryToo) {
@@ -220,10 +218,9 @@ Task<> LoadPartsBesideASlowDisk(Cluster& cluster, ApiClient& api) {
   }
 }
 
-// Expected to fail, see journal/bugs/slow-syncs-fail-loads.md.
-TEST(OpenBug, ALoadOfPartsThatNeedsASlowDiskEnds) {
+TEST(Loading, ALoadOfPartsThatNeedsASlowDiskEnds) {
   const std::string violation = Play(1, {.machines = 3}, LoadPartsBesideASlowDisk).violation;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "client stopped on an error");
+  EXPECT_EQ(violation, "");
 }
 
 Task<> LoadBesideAHungDisk(Cluster& cluster, ApiClient& api) {

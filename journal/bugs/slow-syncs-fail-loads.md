@@ -1,4 +1,4 @@
-# Syncs of 5 s still fail loads that need that machine (open)
+# Syncs of 5 s failed loads that need that machine
 
 **Found by** an independent tester (a model). It is what the fix in `slow-disk-fails-loads.md` left.
 
@@ -11,15 +11,15 @@ nothing stored wrongly. With more machines, loads go round that one.
    was repeated. **This is fixed:** only a commit of the same owner makes a listing sync.
 2. A call that the client gives up after 5 or 10 s still takes a thread for its three syncs, and so does its second call.
 3. A worker that has once been too slow for a listing is in doubt. The last step of a load gives it 1 s for another, and then
-   counts its copies as gone.
+   counts its copies as gone. **This is fixed too:** if no other machine could take its place, it gets 40 s more for each step. The
+   client then has to wait longer for the joining of parts, which it does once that has failed for a minute. Neither change is enough alone.
 
-With the first fixed, one of the tester's three loads ended after 148 s, and two were still running after 200 s.
+With only the first fixed, one of the tester's three loads ended after 148 s, and two were still running after 200 s.
 
 **What failed.** Doubling the client's wait for the joining of parts changed no outcome in the simulator, and was taken out.
 Signs of life during a sync were not tried: they would also keep a load waiting for a disk that hangs.
 
-**Tests.** `Blobs.AnUnfinishedCommitMakesOnlyItsOwnerSync`. `OpenBug.ALoadOfPartsThatNeedsASlowDiskEnds` in
-`sim/loading_test.cc` is strictly expected to fail. All calls of its disk are slow, and its complaint is that of the third cause,
-which was read from the code and not traced.
+**Tests.** `Blobs.AnUnfinishedCommitMakesOnlyItsOwnerSync`. `Loading.ALoadOfPartsThatNeedsASlowDiskEnds` shows the third cause.
+The second remains, and the tester's three loads beside two jobs have not been repeated on real processes.
 
-**Cost.** 2 KiB of counters in each worker.
+**Cost.** 2 KiB of counters in each worker. A load that needs a worker which does not answer learns that up to 40 s later.

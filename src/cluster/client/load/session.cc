@@ -181,6 +181,8 @@ Task<> UploadSession::Insist(std::string path, const Message& request, Message& 
         host().Now() - began >= kLoadSilenceMax) {
       co_return posted.ThrowIfFailed();
     }
+    // What takes as long as a seal may be waiting for a slow disk.
+    if (patience >= kSealPatience) patience = std::max(patience, kLoadSilenceMax);
   }
 }
 

@@ -198,7 +198,8 @@ Task<Survey> Survey::Take(Fleet fleet, BlobList blobs, SurveyScope scope) {
   co_return survey;
 }
 
-Task<Survey> Survey::Recall(Fleet fleet, BlobList blobs, WorkerTest has_shown) {
+Task<Survey> Survey::Recall(Fleet fleet, BlobList blobs, WorkerTest has_shown,
+                            Duration more_patience) {
   Roster& roster = fleet.roster;
   co_await roster.Settled();
   SurveyScope scope{.draining_count = true};
@@ -214,7 +215,7 @@ Task<Survey> Survey::Recall(Fleet fleet, BlobList blobs, WorkerTest has_shown) {
       in_doubt.insert(id);
     }
   }
-  co_await survey.AskAll(fleet, in_doubt, kPatienceOfAJob);
+  co_await survey.AskAll(fleet, in_doubt, kPatienceOfAJob + more_patience);
   co_await survey.Finish(fleet.host);
   // One that is merely busy must not cause more copies to be made.
   for (const WorkerId id : in_doubt) {

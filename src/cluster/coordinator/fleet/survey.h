@@ -69,8 +69,10 @@ class Survey {
   static Task<Survey> Take(Fleet fleet, BlobList blobs, SurveyScope scope = {});
 
   // Cheap enough for every job and load. A live holder is not asked if it `has_shown` its copies
-  // since it last changed its state. Draining workers count.
-  static Task<Survey> Recall(Fleet fleet, BlobList blobs, WorkerTest has_shown);
+  // since it last changed its state. Draining workers count. The others have a second for each step
+  // of their answers, and `more_patience`.
+  static Task<Survey> Recall(Fleet fleet, BlobList blobs, WorkerTest has_shown,
+                             Duration more_patience = {});
 
   // `blob` is one of those surveyed, with the holders that it listed then, or that of a group.
   [[nodiscard]] Copies Of(const pb::Blob& blob) const;

@@ -59,6 +59,12 @@ class HomeChoice {
   boost::unordered_flat_map<uint64_t, uint64_t> at_home_;  // Bytes, by worker.
 };
 
+// A slow holder is waited for if no other machine could take its place.
+Duration PatienceFor(const Roster& roster, uint32_t copies) {
+  constexpr Duration kIfIrreplaceable = 40s;
+  return roster.MachinesWritable() == copies ? kIfIrreplaceable : 0s;
+}
+
 }  // namespace
 
 void PartJoiner::Add(const pb::PartRecord& part, const PackedDataset& piece) {
@@ -97,7 +103,8 @@ Task<> NoteShortBlobs(Fleet fleet, BlobList blobs, ReceiptStates states, uint32_
     const auto found = states.find(member.id());
     return found == states.end() || found->second == StateOf(member.heartbeat);
   };
-  const Survey survey = co_await Survey::Recall(fleet, blobs, has_shown);
+  const Survey survey =
+      co_await Survey::Recall(fleet, blobs, has_shown, PatienceFor(fleet.roster, copies));
   const auto is_short = [copies](const BlobGroup& group, const Copies& found) {
     return CountListed(group.blob, found.good) < copies;
   };
@@ -134,7 +141,8 @@ Task<> RequireCopies(Fleet fleet, BlobList blobs, std::string dataset) {
 
 Task<> RequireAllCopies(Fleet fleet, BlobList blobs, WorkerTest has_shown, uint32_t copies,
                         std::string dataset) {
-  const Survey survey = co_await Survey::Recall(fleet, blobs, std::move(has_shown));
+  const Survey survey = co_await Survey::Recall(fleet, blobs, std::move(has_shown),
+                                                PatienceFor(fleet.roster, copies));
   size_t fewest = copies;
   co_await survey.ForEachGroup(fleet.host, [&](const BlobGroup& /*group*/, const Copies& found) {
     fewest = std::min(fewest, found.good.size());
