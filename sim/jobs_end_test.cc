@@ -217,12 +217,11 @@ Task<> RebootDrainingHolders(std::string& end, Cluster& cluster, ApiClient& api)
   end = co_await EndOf(api, job);
 }
 
-// Expected to fail, see the same file.
-TEST(OpenBug, AJobOutlastsALongRebootOfHoldersThatAreBeingDrained) {
+TEST(JobsEnd, AJobOutlastsALongRebootOfHoldersThatAreBeingDrained) {
   std::string end;
   PlaySeeds(1, {.machines = 7, .coordinators = 1},
             std::bind_front(RebootDrainingHolders, std::ref(end)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(end, "committed"), "add the dataset again");
+  EXPECT_EQ(end, "committed");
 }
 
 // The rebuild begins before the holder counts as silent, and so waits for it.

@@ -9,10 +9,13 @@
 [one that always will](unreadable-block-hangs-a-job.md), and a drain is also how an operator
 [gives a silent worker up](job-fails-after-long-absence.md).
 
-**Not fixed.** Without the limit, a job whose input is really gone would never end, and would not say so. Nothing is lost, and
+**Fixed for the reboot.** The two meanings of a drain differ in whether the worker has been heard since. If it has, its blobs are awaited for ten
+minutes of silence. The cost is that a job whose block is really lost, and lists such a worker, fails that much later. A coordinator that has restarted
+during the silence does not know the difference, and waits 90 s.
+
+**Not fixed for read errors.** Without the limit, a job whose input is really gone would never end, and would not say so. Nothing is lost, and
 the same request works once the holder is back.
 `Losses.AJobEndsIfNoCopyOfABlockCanBeRead` and `JobsEnd.AJobFailsOnceTheHoldersThatItAwaitsAreDrained` require this end, so a cure
 must tell those faults from these.
 
-**Tests.** `OpenBug.AJobOutlastsMinutesOfReadErrors` and `OpenBug.AJobOutlastsALongRebootOfHoldersThatAreBeingDrained` in
-`sim/jobs_end_test.cc` are expected to fail.
+**Tests.** `JobsEnd.AJobOutlastsALongRebootOfHoldersThatAreBeingDrained` passes. `OpenBug.AJobOutlastsMinutesOfReadErrors` is expected to fail.

@@ -63,7 +63,7 @@ std::string FileReaders::UntriedAbsentees(const Refusals& refusals) const {
   for (const auto& [name, member] : fleet_.roster.ByName()) {
     if (!refusals.workers.contains(member->id())) untried.push_back(member->id());
   }
-  return Absentees(fleet_.roster).Names(untried);
+  return Absentees(fleet_.roster, Absentees::WantedFor::kTasks).Names(untried);
 }
 
 std::span<const WorkerId> FileReaders::Of(uint32_t dataset, uint32_t slot) {

@@ -7,9 +7,11 @@
 
 namespace eshuf {
 
-Absentees::Absentees(const Roster& roster) {
+Absentees::Absentees(const Roster& roster, WantedFor wanted_for) {
   for (const auto& [name, member] : roster.ByName()) {
-    if (member->reach != Reach::kAnswers && !member->drains()) {
+    const bool may_reboot =
+        wanted_for == WantedFor::kBlobs && member->heard_while_drained && member->expected;
+    if (member->reach != Reach::kAnswers && (!member->drains() || may_reboot)) {
       names_[member->id()] = name;
     }
   }

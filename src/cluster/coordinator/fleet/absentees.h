@@ -1,6 +1,7 @@
 // The workers that are silent and still count. Whatever only they hold is waited for, however long.
 #pragma once
 
+#include <cstdint>
 #include <map>
 #include <span>
 #include <string>
@@ -11,10 +12,13 @@
 namespace eshuf {
 
 // As of its making. A worker stops counting when it is drained or forgotten, or comes back with an
-// empty disk.
+// empty disk. But only the drain of a silent worker gives up its blobs at once. One that was heard
+// during its drain may be rebooting, and counts for those for kAbsenceMax.
 class Absentees {
  public:
-  explicit Absentees(const Roster& roster);
+  enum class WantedFor : uint8_t { kBlobs, kTasks };
+
+  explicit Absentees(const Roster& roster, WantedFor wanted_for = WantedFor::kBlobs);
 
   [[nodiscard]] bool HasAny(std::span<const WorkerId> workers) const;
 

@@ -168,6 +168,8 @@ void Roster::Review(Member& member, const Observed& observed) {
   const Condition was =
       std::exchange(static_cast<Condition&>(member), ConditionOf(observed, norm_));
   if (was == member) return;
+  member.heard_while_drained =
+      member.duty == Duty::kDrained && (member.live || member.heard_while_drained);
   if (was.live && !member.live && !member.ousted) host_->Log("worker_silent", "{}", member.name());
   if (member.suspect && !was.suspect) {
     host_->Log("worker_suspect", "{} gets no new work for a while", member.name());

@@ -48,7 +48,7 @@ std::vector<pb::Blob> KeysOf(const PackedDataset& document) {
 bool IsAnyAbsent(const Roster& roster) {
   std::vector<WorkerId> all;
   for (const auto& [name, member] : roster.ByName()) all.push_back(member->id());
-  return Absentees(roster).HasAny(all);
+  return Absentees(roster, Absentees::WantedFor::kTasks).HasAny(all);
 }
 
 // Another worker each time, since the mount may hang only on some machines. What it finds missing
