@@ -37,6 +37,21 @@ Task<bool> HasData(MetaStore& meta, const std::string& team) {
   co_return false;
 }
 
+// Their epochs are rebuilt from its files, which only this team's roots open.
+Task<> RequireNoFilesInUse(MetaStore& meta, const pb::TeamRecord& team) {
+  if (team.roots().empty()) co_return;
+  for (const auto& one : co_await ListRecords<pb::DatasetRecord>(meta, keys::Of(keys::kDatasets))) {
+    const pb::DatasetContents& contents = one->contents();
+    if (one->team() != team.name() || !(contents.cached() || contents.in_place())) continue;
+    const MetaGlimpse uses = co_await meta.Glimpse(keys::Under(keys::kUses, one->id()));
+    if (!uses.first) continue;
+    throw Error(ErrorKind::kConflict,
+                "{} job(s) of other teams, such as {}, still rest on the files of the removed "
+                "dataset {}/{}, which only this team's roots open: remove those jobs first",
+                uses.count, IdText(StoredId(uses.first->key)), team.name(), one->name());
+  }
+}
+
 void AddReplacement(const StoredTeam& team, MetaTransaction& transaction) {
   const std::string key = keys::Of(keys::kTeams, team->name());
   transaction.conditions.push_back({key, team.revision});
@@ -124,6 +139,7 @@ Task<bool> Teams::TryToRemove(StoredTeam team, MetaTransaction note) {
     throw Error(ErrorKind::kConflict, "team {} still has datasets or jobs: remove them first",
                 name);
   }
+  co_await RequireNoFilesInUse(*meta_, team.record);
   note.conditions.push_back({keys::Of(keys::kTeams, name), team.revision});
   const MetaTransaction fence{.conditions = note.conditions};
   std::vector<std::string> tokens;
