@@ -14,4 +14,4 @@ that. In one case two of three machines ended up drained, and a load was confirm
 **Cost.** One more round of calls to all workers for each `drain` or `undrain`.
 
 **Limits.** If no worker answers in time, the old fault remains.
-`test_a_restore_keeps_a_drain_that_was_given_while_no_worker_answered` is expected to fail.
+That was [fixed later](restore-undoes-what-few-heard.md): the restore numbers such a drain again.

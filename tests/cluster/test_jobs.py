@@ -300,7 +300,7 @@ def test_lost_metadata_deletes_nothing_and_a_backup_brings_it_back(start_cluster
     for member in cluster.etcd:
         member.wipe()
     cluster.up()
-    assert not exists(cluster, job)
+    assert cluster.request("GET", f"/v1/jobs/{job}").status == 503
     time.sleep(3)  # For several rounds of collection.
     cut = tmp_path / "cut.json"
     content = json.loads(backup.read_text())

@@ -285,6 +285,7 @@ def test_lost_metadata_fails_health_and_replaces_no_backup(start_cluster, tmp_pa
     lose_metadata(cluster)
     wait_until(lambda: b"does not know" in cluster.attempt("health").stdout, "health says so")
     assert "restore a backup first" in cluster.fail("backup", tmp_path / "new.json")
+    cluster.run("restore", "--afresh")
     cluster.run("dataset", "add", "nightly", "-", input=b"b\n")
     assert "not replaced" in cluster.fail("backup", path)
     assert path.read_bytes() == good

@@ -531,7 +531,7 @@ def test_a_restore_counts_the_machines_that_the_backup_had(start_cluster, tmp_pa
     with cluster.start("restore", path) as restore:
         assert b"of 8 do" in restore.stderr.readline()
         restore.kill()
-    assert team.request("GET", "/v1/jobs").status == 401
+    assert team.request("GET", "/v1/jobs").status == 503
     cluster.run("restore", path, "--machines=1")
     wait_until(lambda: team.request("GET", "/v1/jobs").status == 200, "the refusal is forgotten")
 

@@ -99,3 +99,24 @@ def test_a_withdrawal_ends_the_jobs_that_have_not_committed(start_cluster, tmp_p
     for job in lasting:
         owner.run("wait", job)
     assert other.run("cat", made) == other.run("cat", other.shuffle("owner/text", 2)) == b"a\n"
+
+
+@pytest.mark.parametrize("flag", ["--cache", "--in-place"])
+def test_a_team_stays_while_the_epochs_of_others_rest_on_its_roots(cluster, name, tmp_path, flag):
+    owner, other = add_team(cluster, f"{name}-a"), add_team(cluster, f"{name}-b")
+    cluster.run("team", "set", owner.name, "--root", tmp_path)
+    owner.run("dataset", "add", "web", write_records(tmp_path / "a.txt", [b"a\n"]), flag)
+    owner.run("share", "dataset", "web", other.name)
+    job = other.shuffle(f"{owner.name}/web")
+    owner.run("dataset", "rm", "web")
+    assert job in cluster.fail("team", "rm", owner.name)
+    other.run("rm", job)
+    cluster.run("team", "rm", owner.name)
+
+
+def test_signed_addresses_count_against_the_rate_of_their_team(cluster, name):
+    team = add_team(cluster, name)
+    team.run("dataset", "add", "text", "-", input=b"a\n")
+    [url] = team.json("urls", team.shuffle("text"))["urls"]
+    cluster.run("team", "set", name, "--max-rate=1")
+    assert 429 in {cluster.request("HEAD", url, headers={}).status for _ in range(100)}

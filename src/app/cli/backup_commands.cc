@@ -2,17 +2,20 @@
 
 #include <fmt/core.h>
 
+#include <array>
 #include <boost/algorithm/hex.hpp>
 #include <filesystem>
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 
 #include "app/cli/api_command.h"
 #include "app/cli/backup_file.h"
 #include "cluster/coordinator/api/backup_timing.h"
+#include "cluster/coordinator/catalog/jobs.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/owners.h"
 #include "runtime/base/bytes.h"
@@ -30,6 +33,7 @@ constexpr size_t kRestoreRequestBytes = 400 * kKiB;
 struct Arguments {
   std::string file;
   std::optional<uint32_t> machines;
+  bool afresh = false;
 };
 
 fs::path TargetOf(const std::string& file) {
@@ -45,7 +49,12 @@ fs::path TargetOf(const std::string& file) {
 class Knowledge {
  public:
   void Add(const std::string& key, const std::string& digits) {
-    if (!key.starts_with(keys::kTokens) && !key.starts_with(keys::kOwners)) return;
+    if (key.starts_with(keys::kParts)) parts_.insert(key);
+    const auto is_under = [&](std::string_view prefix) { return key.starts_with(prefix); };
+    if (std::ranges::none_of(std::array{keys::kTokens, keys::kOwners, keys::kDatasets, keys::kJobs},
+                             is_under)) {
+      return;
+    }
     std::string value;
     try {
       value = boost::algorithm::unhex(digits);
@@ -54,6 +63,14 @@ class Knowledge {
     }
     if (key.starts_with(keys::kOwners)) {
       owners_.entries.push_back({key, value});
+    } else if (pb::DatasetRecord dataset; is_under(keys::kDatasets)) {
+      if (!dataset.ParseFromString(value)) return;
+      if (dataset.state() == pb::DatasetRecord::READY) whole_.insert(dataset.id());
+      if (dataset.state() == pb::DatasetRecord::UPLOADING) unfinished_.insert(dataset.id());
+    } else if (pb::JobRecord job; is_under(keys::kJobs)) {
+      if (!job.ParseFromString(value)) return;
+      if (job.state() == pb::JobRecord::COMMITTED) whole_.insert(job.id());
+      if (IsActive(job) || job.keeps_blobs()) unfinished_.insert(job.id());
     } else {
       pb::TokenRecord token;
       tokens_[key] = token.ParseFromString(value) && !token.team().empty();
@@ -63,7 +80,7 @@ class Knowledge {
   // Whether this comes from metadata that has lost, and not removed, what `earlier` holds.
   [[nodiscard]] bool HasForgotten(const Knowledge& earlier, const BackupHead& head) const {
     const Census census(owners_);
-    return HasForgottenTokens(earlier, head) ||
+    return HasForgottenTokens(earlier, head) || HasForgottenProgress(earlier) ||
            std::ranges::any_of(earlier.owners_.entries, [&](const MetaEntry& entry) {
              return entry.key.starts_with(keys::kLive) &&
                     census.IsOrphan(OwnerId(StoredId(entry.key)));
@@ -71,6 +88,17 @@ class Knowledge {
   }
 
  private:
+  // Loads and jobs never go back, unless an older backup was restored.
+  [[nodiscard]] bool HasForgottenProgress(const Knowledge& earlier) const {
+    const auto was_whole = [&](uint64_t id) { return earlier.whole_.contains(id); };
+    const auto is_missing = [&](const std::string& part) {
+      return unfinished_.contains(StoredId(part.substr(0, part.rfind('/')))) &&
+             !parts_.contains(part);
+    };
+    return std::ranges::any_of(unfinished_, was_whole) ||
+           std::ranges::any_of(earlier.parts_, is_missing);
+  }
+
   // A revoked token keeps its key. But 0.2.0, whose backups count no machines, deleted it, so there
   // a token that is in force in both settles it.
   [[nodiscard]] bool HasForgottenTokens(const Knowledge& earlier, const BackupHead& head) const {
@@ -86,6 +114,9 @@ class Knowledge {
 
   std::map<std::string, bool> tokens_;  // By key, whether each is still in force.
   MetaListing owners_;
+  std::set<uint64_t> whole_;  // Datasets and jobs. So is the next.
+  std::set<uint64_t> unfinished_;
+  std::set<std::string> parts_;  // By key.
 };
 
 void RequireReplaceable(const fs::path& target, const Knowledge& later, const std::string& file) {
@@ -183,7 +214,12 @@ class Restorer {
 };
 
 Json Restore(const Arguments& arguments) {
+  if (!arguments.afresh && arguments.file.empty()) throw CLI::RequiredError("FILE");
   Connection connection;
+  if (arguments.afresh) {
+    connection.Run(connection.api().Post("/v1/restore", {{"afresh", true}}));
+    return {{"file", nullptr}, {"entries", 0}};
+  }
   BackupReader reader(arguments.file);
   const auto read = [&](const BackupReader::Use& use) {
     if (const std::optional<BackupHead> head = reader.Read(use)) return *head;
@@ -201,6 +237,8 @@ Json Restore(const Arguments& arguments) {
 }
 
 void ShowEntries(const Json& done) {
+  if (done["file"].is_null())
+    return fmt::print("The cluster goes on with the metadata that it has.\n");
   fmt::print("{}: {} entries\n", TextAt(done, "file"), TextAt(done, "entries"));
 }
 
@@ -216,7 +254,10 @@ void AddBackupCommands(CLI::App& app) {
       *app.add_subcommand("restore", "Put a backup into a cluster that has lost its metadata");
   const CLI::Option* json = restore.add_flag("--json")->description("Print the result as JSON");
   restore.callback([=] { (json->count() != 0 ? PrintJson : ShowEntries)(Restore(*arguments)); });
-  restore.add_option("FILE", arguments->file, "A file that `eshuf backup` wrote")->required();
+  restore
+      .add_flag("--afresh", arguments->afresh,
+                "Go on without a backup, and so without all earlier data")
+      ->excludes(restore.add_option("FILE", arguments->file, "A file that `eshuf backup` wrote"));
   restore.add_option("--machines", arguments->machines,
                      "How many machines the cluster has, if some have left it since the backup");
 }

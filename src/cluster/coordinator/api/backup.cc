@@ -10,6 +10,7 @@
 
 #include "cluster/coordinator/api/backup_timing.h"
 #include "cluster/coordinator/api/former_workers.h"
+#include "cluster/coordinator/api/lost_metadata.h"
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/grants.h"
 #include "cluster/coordinator/catalog/keys.h"
@@ -18,7 +19,7 @@
 #include "cluster/coordinator/cleanup/witness_list.h"
 #include "cluster/coordinator/core/fields.h"
 #include "cluster/coordinator/fleet/register.h"
-#include "cluster/coordinator/heal/loss_watch.h"
+#include "cluster/reader/fresh_answers.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
 
@@ -51,12 +52,10 @@ std::string FromHex(const std::string& digits) {
 }
 
 Task<> RequireNotLost(CoordinatorContext& coordinator) {
-  LossWatch watch;
-  if ((co_await coordinator.catalog.meta.Glimpse(keys::Of(keys::kOwners))).count == 0 &&
-      co_await watch.CountForgotten(coordinator) > 0) {
-    throw Error(ErrorKind::kConflict,
-                "the metadata is empty, though the workers hold data; restore a backup first");
-  }
+  if (!co_await IsMetadataLost(coordinator)) co_return;
+  throw Error(ErrorKind::kConflict,
+              "the cluster has lost its metadata, so an earlier backup is not replaced, and no new "
+              "one is taken; restore a backup first");
 }
 
 // A page's name is "first", or the revision, a dot, and the key at which it begins, in hex. This
@@ -139,7 +138,12 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator,
                                    std::optional<Instant>& gathered, const ApiCall& call) {
   Catalog& catalog = coordinator.catalog;
   const nlohmann::json body = call.Json();
-  CheckFields(body, {"sha256", "entries", "machines", "recounted", "first", "last"});
+  CheckFields(body, {"sha256", "entries", "machines", "recounted", "first", "last", "afresh"});
+  if (body.value("afresh", false)) {
+    CheckFields(body, {"afresh"});
+    co_await BeginAfresh(coordinator, call.actor());
+    co_return JsonResponse({{"entries", 0}});
+  }
   const std::string backup = body.at("sha256");
   const bool last = body.value("last", false);
   RestoreStep step{
@@ -201,6 +205,11 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator,
 }  // namespace
 
 void AddBackupRoutes(CoordinatorContext& coordinator) {
+  // Requests that come together share one look.
+  const auto looks = std::make_shared<FreshAnswers<bool, void>>(coordinator.host);
+  coordinator.gatekeeper.set_metadata_check([&coordinator, looks] {
+    return looks->Get(true, [&coordinator] { return RequireMetadata(coordinator); });
+  });
   coordinator.router.Add("GET", "/v1/backup", Access::kAdmin, coordinator, Backup);
   coordinator.router.Add(
       "POST", "/v1/restore", Access::kAdmin,

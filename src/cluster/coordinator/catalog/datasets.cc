@@ -5,6 +5,7 @@
 #include <set>
 #include <tuple>
 
+#include "cluster/coordinator/catalog/fenced_store.h"
 #include "cluster/coordinator/catalog/grants.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/quota.h"
@@ -102,6 +103,7 @@ Task<StoredDataset> Datasets::OpenUpload(std::string team, std::string name, uin
   for (;;) {
     const Instant looked = host_->Now();
     if (const std::optional<StoredDataset> found = co_await Named(team, name)) {
+      RequireNotWithheld(found->record);
       if (found->record.parts() != parts) {
         throw Error(ErrorKind::kConflict,
                     "dataset {0} already exists, in {1} part(s) and not {2}; to begin again, run "
@@ -195,6 +197,7 @@ Task<> Datasets::RecordPart(OwnerId id, pb::PartRecord part, pb::TeamRecord team
   std::optional<Error> refusal;
   for (bool again = false;; again = true) {
     const StoredDataset upload = co_await GetUpload(id);
+    RequireNotWithheld(upload.record);
     if (co_await HasPart(upload, part)) co_return;
     if (refusal) {
       if (upload->parts() == 1 && !co_await Remove(upload)) continue;
@@ -261,6 +264,7 @@ Task<StoredDataset> Datasets::Seal(OwnerId id, pb::DatasetContents contents,
                                    std::optional<LoadFence> fence, MetaTransaction note) {
   for (;;) {
     StoredDataset upload = co_await GetUpload(id);
+    RequireNotWithheld(upload.record);
     if (upload->state() == Record::READY) co_return upload;
     co_await RequireUnchanged(fence);
     if (contents.in_place()) {
@@ -334,6 +338,7 @@ Task<StoredDataset> Datasets::Find(const Principal& caller, std::string name) {
   CheckName("dataset", own_name);
   const std::optional<StoredDataset> dataset = co_await Named(team, own_name);
   found_.erase(full_name);
+  if (!dataset) co_await RequireNoRestore(*meta_);
   if (!dataset || !caller.Sees(dataset->record)) {
     throw Error(ErrorKind::kNotFound, "no dataset named {}", name);
   }

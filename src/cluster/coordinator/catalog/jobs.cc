@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "cluster/coordinator/catalog/answers.h"
+#include "cluster/coordinator/catalog/fenced_store.h"
 #include "cluster/coordinator/catalog/grants.h"
 #include "cluster/coordinator/catalog/job_slots.h"
 #include "cluster/coordinator/catalog/keys.h"
@@ -20,6 +22,9 @@ namespace eshuf {
 namespace {
 
 using Record = pb::JobRecord;
+
+// An epoch that is further back in its chain is not removed by `keep_last`.
+constexpr int kAncestorsMax = 1000;
 
 std::string RecordKey(const Record& job) { return keys::Of(keys::kJobs, job.team(), job.id()); }
 
@@ -76,11 +81,13 @@ std::string SeriesPrefix(const Record& job) {
 }
 
 // An epoch's successors are later in number, and were not submitted before it: a run that goes back
-// to an earlier epoch needs that one too. The last of them says how many are kept.
+// to an earlier epoch needs that one too. The last of them says how many are kept. Runs may
+// fork, so an epoch that went on after another is succeeded only by its own descendants.
 bool IsSucceeded(const Record& job, const std::vector<StoredJob>& series) {
   std::map<uint64_t, uint32_t> successors;
   for (const StoredJob& other : series) {
     if (other->epoch() <= job.epoch() || other->series_rank() < job.series_rank()) continue;
+    if (!job.ancestors().empty() && std::ranges::count(other->ancestors(), job.id()) == 0) continue;
     successors[other->epoch()] = std::max(successors[other->epoch()], other->keep_last());
   }
   return !successors.empty() && successors.size() >= successors.rbegin()->second;
@@ -164,6 +171,7 @@ Record InBrief(Record job) {
   job.clear_seed();
   job.clear_mix();
   job.clear_list_pieces();
+  job.clear_ancestors();
   job.clear_shared_with();
   job.clear_grants();
   return job;
@@ -185,6 +193,7 @@ Task<StoredJob> Jobs::Find(const Principal& caller, std::string id) {
     job = co_await Get(caller.team.name(), JobId(*number));
     if (!job) job = co_await Get(JobId(*number));
   }
+  if (!job) co_await RequireNoRestore(*meta_);
   if (!job || !caller.Sees(job->record)) throw Error(ErrorKind::kNotFound, "no job {}", id);
   co_return std::move(*job);
 }
@@ -215,6 +224,12 @@ Task<std::vector<StoredJob>> Jobs::List(const std::string& team) {
 
 Task<std::optional<StoredJob>> Jobs::Create(Record& job, const std::vector<StoredDataset>& inputs,
                                             MetaTransaction transaction) {
+  if (job.ancestors_size() == 1) {
+    const StoredJob parent = (co_await Get(JobId(job.ancestors(0)))).value_or(StoredJob());
+    for (const uint64_t id : parent->ancestors() | std::views::take(kAncestorsMax)) {
+      job.add_ancestors(id);
+    }
+  }
   if (job.keep_last() != 0) {
     job.set_series_rank(1);
     for (const MetaEntry& entry : (co_await meta_->List(SeriesPrefix(job), 0)).entries) {

@@ -166,6 +166,15 @@ Task<bool> IsInUse(MetaStore& meta) {
   co_return false;
 }
 
+Task<bool> AnyDiskHasList(CoordinatorContext& coordinator) {
+  co_await coordinator.fleet.roster.Settled();
+  std::vector<Keeper> keepers = co_await LiveKeepers(coordinator);
+  co_await AskAll(coordinator, keepers, nullptr);
+  co_return std::ranges::any_of(keepers, [](const Keeper& keeper) {
+    return keeper.answer && keeper.answer->has_witnesses();
+  });
+}
+
 Task<> NoteBackup(MetaStore& meta, const FormerCluster& backup) {
   const auto add = [&](pb::BackedUpWorkers& backups) { backups = WithBackup(backups, backup); };
   co_await Change<pb::BackedUpWorkers>(meta, keys::kBackedUpWorkers, add);

@@ -17,6 +17,9 @@ namespace eshuf {
 // Whether the metadata has ever had a team, a dataset or a backup.
 Task<bool> IsInUse(MetaStore& meta);
 
+// Of the live workers and coordinators. Only metadata that is in use gives them one.
+Task<bool> AnyDiskHasList(CoordinatorContext& coordinator);
+
 // Has what ends later wait for the machines of this backup.
 Task<> NoteBackup(MetaStore& meta, const FormerCluster& backup);
 

@@ -46,12 +46,27 @@ Task<std::optional<Principal>> Gatekeeper::HolderOf(std::string hash) {
   const Semaphore::Permit turn = co_await known->reading.Acquire();
   if (!known->holder || came - known->asked >= kTrustFor) {
     const Instant asked = host_->Now();
-    known->holder.emplace(co_await Try(teams_->Identify(hash)));
+    known->holder.emplace(co_await Try(Read(hash)));
     known->asked = asked;
   }
   std::optional<Principal> holder = known->holder->value();
   if (holder && holder->expires != 0 && holder->expires <= clock_->UnixSeconds()) holder.reset();
   co_return holder;
+}
+
+// A token that is missing is read again, since a restore may have begun meanwhile.
+Task<std::optional<Principal>> Gatekeeper::Read(std::string hash) {
+  std::optional<Principal> holder = co_await teams_->Identify(hash);
+  if (holder || !check_metadata_) co_return holder;
+  co_await check_metadata_();
+  co_return co_await teams_->Identify(hash);
+}
+
+Task<> Gatekeeper::RequireMetadata() {
+  const Instant now = host_->Now();
+  if (!check_metadata_ || (metadata_seen_ && now - *metadata_seen_ < kTrustFor)) co_return;
+  co_await check_metadata_();
+  metadata_seen_ = host_->Now();
 }
 
 bool Gatekeeper::Issued(std::string_view token) const { return IsSigned(token, secret_); }

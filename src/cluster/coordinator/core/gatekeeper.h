@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -38,7 +39,14 @@ class Gatekeeper {
   // Counts a request. False if the caller's team is past its rate.
   bool Admit(const Principal& caller);
 
+  // Throws kUnavailable while the metadata is lost, as `check` tells. That it is there is trusted
+  // as a token is.
+  Task<> RequireMetadata();
+  void set_metadata_check(std::function<Task<>()> check) { check_metadata_ = std::move(check); }
+
  private:
+  Task<std::optional<Principal>> Read(std::string hash);
+
   struct Known {
     Semaphore reading{1};
     std::optional<Result<std::optional<Principal>>> holder;
@@ -50,6 +58,8 @@ class Gatekeeper {
   Teams* teams_;
   std::string secret_;
   std::string admin_token_;
+  std::function<Task<>()> check_metadata_;
+  std::optional<Instant> metadata_seen_;
   std::map<std::string, std::shared_ptr<Known>> known_;  // By hash.
   std::map<std::string, Instant> paid_until_;  // By team: when its requests so far are within rate.
 };

@@ -1,5 +1,7 @@
 #include "cluster/coordinator/core/router.h"
 
+#include <algorithm>
+#include <array>
 #include <boost/algorithm/string.hpp>
 #include <nlohmann/json.hpp>
 #include <optional>
@@ -56,6 +58,12 @@ HttpResponse Refusal(int status, std::string_view why, std::string header, std::
   response.status = status;
   response.headers[std::move(header)] = std::move(value);
   return response;
+}
+
+// The other routes serve an operator who has lost the metadata. A team's token is lost with it.
+bool IsOfCatalog(const std::vector<std::string>& pattern) {
+  constexpr std::array kCatalog{"datasets", "uploads", "jobs", "teams"};
+  return pattern.size() > 2 && std::ranges::count(kCatalog, pattern[2]) > 0;
 }
 
 HttpResponse TooFast(const pb::TeamRecord& team) {
@@ -164,16 +172,15 @@ Task<HttpResponse> Router::FollowOrRefuse(const Route& route, ApiCall call, Plac
 Task<HttpResponse> Router::Follow(const Route& route, ApiCall& call, Place& place) {
   if (route.access == Access::kOpen) co_return co_await route.handler(call);
   if (route.access == Access::kSigned) {
-    call.caller.team.set_name(co_await check_signature_(call));
+    call.caller = co_await check_signature_(call);
+    if (!Admit(call.caller)) co_return TooFast(call.caller.team);
   } else {
     std::optional<Principal> caller = co_await gatekeeper_->Identify(BearerToken(call.request));
     if (!caller) {
       co_return Refusal(401, kUnknownToken, "www-authenticate", "Bearer");
     }
     call.caller = *caller;
-    const bool admitted = gatekeeper_->Admit(*caller);
-    counters_->Add(kRequests, caller->team.name(), admitted ? "within" : "exceeded", 1);
-    if (!admitted) co_return TooFast(caller->team);
+    if (!Admit(*caller)) co_return TooFast(caller->team);
     if (route.access == Access::kAdmin && !caller->admin) {
       throw Error(ErrorKind::kDenied, "this needs an administrator's token");
     }
@@ -191,7 +198,14 @@ Task<HttpResponse> Router::Follow(const Route& route, ApiCall& call, Place& plac
   co_return co_await WithTraits(*host_, traits, Handle(route, call));
 }
 
+bool Router::Admit(const Principal& caller) {
+  const bool admitted = gatekeeper_->Admit(caller);
+  counters_->Add(kRequests, caller.team.name(), admitted ? "within" : "exceeded", 1);
+  return admitted;
+}
+
 Task<HttpResponse> Router::Handle(const Route& route, ApiCall& call) {
+  if (call.caller.admin && IsOfCatalog(route.pattern)) co_await gatekeeper_->RequireMetadata();
   if (before_change_ && route.method != "GET") co_await before_change_(call);
   co_return co_await route.handler(call);
 }

@@ -71,8 +71,8 @@ class Router {
   using ChangeHook = std::function<Task<>(ApiCall&)>;
   void set_before_change(ChangeHook hook) { before_change_ = std::move(hook); }
 
-  // Runs first for each kSigned route. Returns the team that the address was given to, or throws.
-  using SignatureHook = std::function<Task<std::string>(const ApiCall&)>;
+  // Runs first for each kSigned route. Returns whom the address was given to, or throws.
+  using SignatureHook = std::function<Task<Principal>(const ApiCall&)>;
   void set_signature_check(SignatureHook hook) { check_signature_ = std::move(hook); }
 
   // Keep `place` until the answer has been sent.
@@ -91,6 +91,7 @@ class Router {
   Task<HttpResponse> Find(const HttpRequest& request, Place& place);
   Task<HttpResponse> FollowOrRefuse(const Route& route, ApiCall call, Place& place);
   Task<HttpResponse> Follow(const Route& route, ApiCall& call, Place& place);
+  bool Admit(const Principal& caller);
   Task<HttpResponse> Handle(const Route& route, ApiCall& call);
 
   Host* host_;

@@ -94,7 +94,12 @@ Task<CommittedEpoch> CommittedEpochs::Get(JobId job) {
 
 Task<pb::JobRecord> CommittedEpochs::Record(JobId job) {
   const auto read = [&] { return coordinator_->catalog.jobs.Get(job); };
-  co_return RequireCommitted(job, co_await jobs_.Get(job, read)).record;
+  std::optional<StoredJob> found = co_await jobs_.Get(job, read);
+  if (!found) {
+    co_await coordinator_->gatekeeper.RequireMetadata();
+    co_await RequireNoRestore(coordinator_->catalog.meta);
+  }
+  co_return RequireCommitted(job, std::move(found)).record;
 }
 
 Task<CommittedEpoch> CommittedEpochs::Open(pb::JobRecord job) {

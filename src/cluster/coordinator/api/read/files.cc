@@ -161,10 +161,14 @@ pb::Bearer BearerOf(ReadContext& reads, const ApiCall& signed_call) {
                      reads.coordinator.clock().UnixSeconds());
 }
 
-Task<std::string> CheckSignature(ReadContext& reads, const ApiCall& call) {
+Task<Principal> CheckSignature(ReadContext& reads, const ApiCall& call) {
   co_await reads.coordinator.fleet.roster.Settled();
-  const std::string team = co_await ConfirmBearer(reads, BearerOf(reads, call));
-  co_return team.empty() ? std::string(kAdminTeam) : team;
+  const pb::Bearer bearer = BearerOf(reads, call);
+  const std::string team = co_await ConfirmBearer(reads, bearer);
+  Principal signer{.admin = team.empty()};
+  signer.team.set_name(signer.admin ? std::string(kAdminTeam) : team);
+  if (signer.admin) co_return signer;
+  co_return (co_await reads.coordinator.gatekeeper.HolderOf(bearer.token_hash())).value_or(signer);
 }
 
 Task<HttpResponse> GetSigned(ReadContext& reads, const ApiCall& call) {

@@ -1,0 +1,18 @@
+# A queued job read a dataset after it was unshared
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A job that was queued at the `unshare` started later, committed, and gave the other team every record.
+
+**Cause.** Shares and tokens were checked only at submission, and roots only while a job ran.
+
+**Fix.** One function, `RequireRights`, checks a job's token and shares. A withdrawal fails the unfinished jobs that have lost those or a root
+before it answers, so sharing again revives none. The janitor does the same, in case that coordinator dies or a restore brings a job
+back. A driver checks at its start, and its commit is conditional on the records that it checked.
+
+**Tests.** `test_a_withdrawal_ends_the_jobs_that_have_not_committed`, and `test_a_job_from_a_backup_does_not_run_on_a_share_that_has_ended`.
+
+**Cost.** A team's job reads its token and each borrowed dataset from etcd twice more. A withdrawal reads all unfinished jobs. Revoking a
+token now fails its jobs, unless `--keep-made` is given.
+
+**Left as it was.** The expiry of a token and the removal of a dataset are no withdrawals, and let submitted jobs finish.

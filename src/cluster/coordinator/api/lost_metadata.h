@@ -1,0 +1,19 @@
+// Tells metadata that was lost from that of a new cluster, so that nobody takes its answers as
+// final.
+#pragma once
+
+#include "cluster/coordinator/core/context.h"
+#include "runtime/base/task.h"
+
+namespace eshuf {
+
+// Whether the metadata has never been used, while some disk shows that the cluster has.
+Task<bool> IsMetadataLost(CoordinatorContext& coordinator);
+
+// Throws kUnavailable while it is.
+Task<> RequireMetadata(CoordinatorContext& coordinator);
+
+// Accepts the loss.
+Task<> BeginAfresh(CoordinatorContext& coordinator, Actor by);
+
+}  // namespace eshuf

@@ -1,0 +1,94 @@
+"""Metadata that was lost, or has gone back in time, gives no false answer and confirms nothing."""
+
+import subprocess
+from urllib.parse import urlsplit
+
+import pytest
+from restoring import lose_metadata, lose_metadata_while_off
+
+from harness import add_team, wait_until
+
+
+@pytest.mark.parametrize("lists", ["kept", "missing, as under 0.4.0"])
+def test_lost_metadata_answers_503_until_it_is_restored(start_cluster, tmp_path, lists):
+    cluster = start_cluster(workers=1, coordinators=1)
+    team = add_team(cluster, "a")
+    team.run("dataset", "add", "text", "-", input=b"one\n")
+    job = team.shuffle("text")
+    signed = [urlsplit(who.json("urls", job)["urls"][0]).path for who in (team, cluster)]
+    signed += [team.request("GET", url).headers["location"] for url in signed]
+    cluster.run("backup", tmp_path / "backup")
+    lose_metadata_while_off(cluster, [])
+    if lists != "kept":
+        for path in cluster.folder.glob("*/witnesses"):
+            path.unlink()
+
+    def statuses():
+        paths = [f"/v1/jobs/{job}", "/v1/jobs", "/v1/datasets/a%2Ftext", "/v1/teams"]
+        answers = [who.request("GET", path) for path in paths for who in (team, cluster)]
+        answers += [cluster.request("GET", url, headers={}) for url in signed]
+        return {answer.status for answer in answers}
+
+    assert statuses() == {503}
+    for path, body in ("/v1/teams", {"name": "b"}), ("/v1/uploads", None):
+        answer = cluster.request("POST", path, body)
+        assert (answer.status, b"eshuf restore" in answer.body) == (503, True)
+    cluster.run("restore", tmp_path / "backup")
+    assert max(statuses()) < 400
+
+
+def test_a_cluster_that_had_only_teams_is_begun_afresh_on_purpose(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=1)
+    team = add_team(cluster, "a")
+    wait_until((cluster.workers[0].dir / "witnesses").exists, "the worker knows of the use")
+    lose_metadata(cluster)
+    assert team.request("GET", "/v1/jobs").status == 503
+    assert "FILE" in cluster.attempt("restore").stderr
+    cluster.run("restore", "--afresh")
+    assert team.request("GET", "/v1/jobs").status == 401
+    add_team(cluster, "a")
+
+
+def test_no_load_goes_into_an_upload_that_was_removed(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=1)
+    cluster.run("dataset", "add", "web", "-", "--part=0/2", input=b"wrong\n")
+    cluster.run("backup", tmp_path / "backup")
+    cluster.run("dataset", "rm", "web")
+    lose_metadata(cluster)
+    cluster.run("restore", tmp_path / "backup")
+    assert "withheld" in cluster.fail("dataset", "add", "web", "-", "--part=1/2", input=b"new\n")
+    cluster.run("dataset", "rm", "web")
+    cluster.run("dataset", "add", "web", "-", input=b"new\n")
+    assert cluster.run("cat", cluster.shuffle("web", "--seed=1")) == b"new\n"
+
+
+@pytest.mark.parametrize("later", ["load", "part", "job"])
+def test_a_backup_replaces_none_in_which_more_had_finished(start_cluster, tmp_path, later):
+    cluster = start_cluster(workers=1, coordinators=1)
+    older, newer = tmp_path / "older", tmp_path / "newer"
+    add = "dataset", "add", "web", "-", "--format=lines"
+    if later == "load":
+        with cluster.start(*add, stdin=subprocess.PIPE) as load:
+            load.stdin.write(b"a record\n" * 500_000)
+            load.stdin.flush()
+            wait_until(lambda: cluster.json("dataset", "list")["uploads"], "the load has begun")
+            cluster.run("backup", older)
+            load.communicate()
+        assert load.returncode == 0
+    elif later == "part":
+        cluster.run(*add, "--part=0/3", input=b"one\n")
+        cluster.run("backup", older)
+        cluster.run(*add, "--part=1/3", input=b"two\n")
+    else:
+        cluster.run(*add, input=b"one\n")
+        cluster.workers[0].pause()
+        job = cluster.json("submit", "web", "--seed=1")["job"]
+        cluster.run("backup", older)
+        cluster.workers[0].resume()
+        cluster.run("wait", job)
+        cluster.run("drain", "worker-0")  # So that it does not run again.
+    cluster.run("backup", newer)
+    lose_metadata(cluster)
+    cluster.run("restore", older)
+    assert "not replaced" in cluster.fail("backup", newer)
+    cluster.run("backup", older)

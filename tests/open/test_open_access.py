@@ -1,0 +1,70 @@
+"""Open bugs of teams and of restores."""
+
+import json
+
+from open_bugs import open_bug, the_bug, within
+from restoring import lose_metadata, lose_metadata_while_off
+
+from harness import add_team
+
+
+@open_bug("counters go by a team's name, and are never dropped")
+def test_a_later_team_gets_no_metrics_of_its_namesake(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=1)
+    team = add_team(cluster, "a")
+    team.run("dataset", "add", "text", "-", input=b"one\n")
+    team.run("rm", team.shuffle("text"))
+    team.run("dataset", "rm", "text")
+    cluster.run("team", "rm", "a")
+    metrics = add_team(cluster, "a").request("GET", "/metrics").body
+    with the_bug():
+        assert b"eshuf_jobs_ended_total{" not in metrics
+
+
+@open_bug("a team's removal revokes its tokens, shares and roots, but leaves no mark of its own")
+def test_a_restore_brings_back_no_removed_team(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=1)
+    add_team(cluster, "a")
+    cluster.run("backup", tmp_path / "backup")
+    cluster.run("team", "rm", "a")
+    lose_metadata(cluster)
+    cluster.run("restore", tmp_path / "backup")
+    with the_bug():
+        assert cluster.json("team", "list")["teams"] == []
+
+
+@open_bug("`cluster up` and load balancers wait for /readyz, and a restore must get through them")
+def test_readyz_fails_during_an_unfinished_restore(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=1)
+    add_team(cluster, "a")
+    backup = json.loads(cluster.request("GET", "/v1/backup").body)
+    lose_metadata(cluster)
+    step = {"sha256": backup["sha256"], "entries": backup["entries"][:1]}
+    assert cluster.request("POST", "/v1/restore", step).status == 200
+    with the_bug():
+        assert cluster.request("GET", "/readyz").status == 503
+
+
+@open_bug("a coordinator's folder does not show that it has missed changes")
+def test_a_restore_on_outdated_disks_alone_revives_no_token(start_cluster, tmp_path):
+    """Most machines and the coordinator's folder are from before they were given up."""
+    cluster = start_cluster(workers=3, coordinators=1)
+    team = add_team(cluster, "a")
+    cluster.run("backup", tmp_path / "backup")
+    kept = cluster.coordinators[0].dir / "witnesses"
+    outdated = kept.read_bytes()
+    for worker in cluster.workers[1:]:
+        worker.kill()
+    for worker in cluster.workers[1:]:
+        cluster.run("drain", worker.name)
+    cluster.run("team", "revoke", "a", team.token)
+    cluster.coordinators[0].kill()
+    kept.write_bytes(outdated)
+    lose_metadata_while_off(cluster, cluster.workers[:1])
+    with cluster.start("restore", tmp_path / "backup") as restore:
+        within(60, lambda: restore.poll() is not None)
+        restore.kill()
+    status = team.request("GET", "/v1/jobs").status
+    cluster.workers[0].resume()
+    with the_bug():
+        assert status != 200
