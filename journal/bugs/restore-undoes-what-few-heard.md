@@ -13,15 +13,16 @@ unaware machines outvote the last one that knew.
 half of the former list must record, and a restore needs most machines of each list that it hears of. Emptied machines no longer lower the
 majority. Expiry and `--keep-last` tell the workers first. The removal of an aborted job leaves a mark.
 
-A drain, a cancellation or a job's removal may be the way out of the loss of most machines. If too few answer, the coordinators record it on
+A drain, a cancellation or a removal may be the way out of the loss of most machines. If too few answer, the coordinators record it on
 their disks instead. A restore whose coordinators have lost their folders therefore waits for all machines, or for `--machines`.
 
 **Tests.** `tests/faults/test_restore_witnesses.py`. That expiry tells the workers first has no test of its own.
 
-**Cost.** While most machines are silent, `dataset rm` takes effect but answers 503, and no epoch expires. A restore may wait for more machines.
+**Cost.** A restore may wait for more machines.
 A job's removal takes three more reads of etcd.
 
-**What failed.** Asking for most of every list refused a restore of one machine in two that the backup's note made safe, so lists carry those notes. Asking
+**What failed.** With a 503 in place of the coordinators' record, `dataset rm` never ended in the simulator once four machines of seven were lost.
+Asking for most of every list refused a restore of one machine in two that the backup's note made safe, so lists carry those notes. Asking
 at every step stopped an interrupted restore in the simulator, so only the last step does. Waiting for all machines broke the documented restore of
 backups of 0.3.0 and earlier, which keep the old rule.
 

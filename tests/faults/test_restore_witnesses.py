@@ -41,7 +41,7 @@ def test_a_removal_and_a_drain_that_one_worker_heard_of(
     cluster, team, job = start(start_cluster, tmp_path, 4)
     kill(cluster.workers[1:])
     team.run("rm", job)
-    assert team.request("DELETE", "/v1/datasets/text").status == 503
+    team.run("dataset", "rm", "text")
     cluster.run("drain", "worker-3")
     if not coordinator_remembers:
         cluster.coordinators[0].wipe()
@@ -51,6 +51,7 @@ def test_a_removal_and_a_drain_that_one_worker_heard_of(
     else:
         assert_restore_waits_for(cluster, cluster.workers[:1], tmp_path / "backup")
     assert team.request("GET", f"/v1/jobs/{job}").status == 404
+    assert [each["state"] for each in team.json("dataset", "list")["datasets"]] == ["withheld"]
     wait_until(lambda: drained(cluster) == ["worker-3"], "it is shown as drained")
 
 

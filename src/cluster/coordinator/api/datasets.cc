@@ -90,12 +90,17 @@ Task<nlohmann::json> DescribeHolders(Catalog& catalog, const Principal& caller, 
   co_return nlohmann::json{{"held_by", seen}, {"held_by_others", others}};
 }
 
+Task<> ConfirmRemoval(CoordinatorContext& coordinator, OwnerId dataset) {
+  co_await RecordDespiteSilence(coordinator,
+                                co_await RemovalMarks(coordinator.catalog.meta, dataset));
+}
+
 Task<HttpResponse> Remove(CoordinatorContext& coordinator, const ApiCall& call) {
   Catalog& catalog = coordinator.catalog;
   if (auto earlier = co_await EarlierAnswer(catalog.meta, call)) {
     const OwnerId id(StoredId(earlier->at("id").get<std::string>()));
     earlier->update(co_await DescribeHolders(catalog, call.caller, id));
-    co_await ExchangeRevocations(coordinator, "the dataset is removed");
+    co_await ConfirmRemoval(coordinator, id);
     co_return JsonResponse(*earlier);
   }
   for (;;) {
@@ -109,7 +114,7 @@ Task<HttpResponse> Remove(CoordinatorContext& coordinator, const ApiCall& call) 
     // The holders are not stored, since they may be too many for one transaction.
     const MetaTransaction note = WithAnswer(call, answer, catalog.events.Note(event));
     if (!co_await catalog.datasets.Remove(dataset, note)) continue;
-    co_await ExchangeRevocations(coordinator, "the dataset is removed");
+    co_await ConfirmRemoval(coordinator, OwnerId(dataset->id()));
     answer.update(holders);
     co_return JsonResponse(answer);
   }

@@ -227,7 +227,8 @@ Task<> Datasets::TryWithinQuota(WaitingPart& waiting, const pb::TeamRecord& team
   const Semaphore::Permit turn = co_await recording_.Acquire();
   if (waiting.tried) co_return;
   const Usage more{.stored_bytes = StoredBytes(waiting.part->contents())};
-  Allowance allowance = co_await CheckQuota(*meta_, team, more);
+  const Load load{.upload = id, .part = waiting.part->index()};
+  Allowance allowance = co_await CheckQuota(*meta_, team, more, load);
   StoredDataset upload = co_await GetUpload(id);
   pb::PartTally tally = co_await TallyParts(*meta_, upload.record);
   for (const WaitingPart* one : TakeBatch(waiting, allowance.spare_bytes)) {

@@ -67,7 +67,10 @@ bool ApplyRevocations(std::string_view key, std::string& value,
     };
     bool changed = std::erase_if(names, has_ended) != 0;
     if constexpr (std::is_same_v<decltype(record), pb::DatasetRecord&>) {
-      changed |= WithholdIfRemoved(record, revoked);
+      if (WithholdIfRemoved(record, revoked)) {
+        names.clear();
+        changed = true;
+      }
     }
     if (!changed) return false;
     SetGrants(record, names, 0);

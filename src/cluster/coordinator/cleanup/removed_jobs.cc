@@ -136,8 +136,6 @@ Task<> Tell(const Fleet& fleet, Exchange& exchange) {
   co_await ExchangeWithAll(fleet, workers, exchange);
 }
 
-}  // namespace
-
 Task<> RecordEnd(CoordinatorContext& coordinator, JobId job) {
   // One slow worker holds up no removal for long, but all of them may be slow.
   for (const Duration patience : {kRemovalPatience, kSlowRemovalPatience}) {
@@ -149,6 +147,8 @@ Task<> RecordEnd(CoordinatorContext& coordinator, JobId job) {
     if (told.ok() || patience == kSlowRemovalPatience) throw Error(lasts.error());
   }
 }
+
+}  // namespace
 
 Task<> TellOfRemoval(CoordinatorContext& coordinator, JobId job) {
   const std::set hashes{HashOfEnd(job)};

@@ -13,11 +13,8 @@
 
 namespace eshuf {
 
-// Tells the live workers at once, and throws as RequireWitnesses does. An epoch that is removed
-// unasked has no caller who could wait for this, so there it comes before the removal.
-Task<> RecordEnd(CoordinatorContext& coordinator, JobId job);
-
-// The same for a job that a user has cancelled or removed. See RecordDespiteSilence.
+// Records the job's end as RecordDespiteSilence does. An epoch that is removed unasked has no
+// caller who could wait for this, so there it comes before the removal.
 Task<> TellOfRemoval(CoordinatorContext& coordinator, JobId job);
 
 // For a restore that has put back all its entries. False if it has removed hundreds, and must be

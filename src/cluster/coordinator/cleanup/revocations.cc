@@ -126,12 +126,13 @@ Task<> CatchUp(CoordinatorContext& coordinator, Told& told) {
 
 }  // namespace
 
-Task<> ExchangeRevocations(CoordinatorContext& coordinator, std::string_view done) {
+Task<> ExchangeRevocations(CoordinatorContext& coordinator) {
   co_await coordinator.catalog.teams.table().Refresh();
   Told told;
   (void)co_await Try(Within(coordinator.host, kPeriod, "the workers", Exchange(coordinator, told)));
   const Result<> lasts = co_await Try(RequireWitnesses(coordinator, WorkersIn(told)));
-  if (!lasts.ok()) throw Error(lasts.error().kind(), "{}, but {}", done, lasts.error().what());
+  if (!lasts.ok())
+    throw Error(lasts.error().kind(), "the access has ended, but {}", lasts.error().what());
 }
 
 Task<> RecordDespiteSilence(CoordinatorContext& coordinator, std::set<std::string> hashes) {

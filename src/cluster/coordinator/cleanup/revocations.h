@@ -11,12 +11,11 @@
 namespace eshuf {
 
 // With all live workers, for a few seconds at most. Throws kUnavailable unless RequireWitnesses is
-// content with those that then have the whole list. `done` tells the caller what holds anyway.
-Task<> ExchangeRevocations(CoordinatorContext& coordinator,
-                           std::string_view done = "the access has ended");
+// content with those that then have the whole list.
+Task<> ExchangeRevocations(CoordinatorContext& coordinator);
 
-// For what may be the way out of the loss of most machines. If those cannot record these
-// revocations, the coordinators do.
+// For a removal or a drain, which may be the way out of the loss of most machines. If those cannot
+// record these revocations, the coordinators do.
 Task<> RecordDespiteSilence(CoordinatorContext& coordinator, std::set<std::string> hashes);
 
 // As ExchangeRevocations, however long it takes. Afterwards the catalog's TokenTable has all that
