@@ -12,6 +12,9 @@ jobs then get 503, also at signed addresses. `restore --afresh` accepts the loss
 
 **Tests.** `test_lost_metadata_answers_503_until_it_is_restored`, and `test_a_cluster_that_had_only_teams_is_begun_afresh_on_purpose`.
 
-**Cost.** An administrator's request reads etcd once more, at most every 0.3 s. Before a cluster's first use, it asks all workers.
+**Cost.** An administrator's listing, load or 404 reads etcd once more, at most every 0.3 s. Before a cluster's first use, it asks all workers.
+
+**What failed.** The check first preceded all of an administrator's requests, also those of jobs. That small shift in timing took
+`WavePace.AHiccupCostsAboutItsLengthAndMarksNoWorker` from within its 7 s to 7.3 s, so that test has little margin.
 
 **Limit.** A coordinator with a new folder that hears no worker yet cannot tell.

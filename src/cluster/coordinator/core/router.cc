@@ -66,6 +66,11 @@ bool IsOfCatalog(const std::vector<std::string>& pattern) {
   return pattern.size() > 2 && std::ranges::count(kCatalog, pattern[2]) > 0;
 }
 
+// If such a request finds its record, the metadata is there, and no further read must show that.
+bool NeedsRecord(std::string_view method, const std::vector<std::string>& pattern) {
+  return pattern.size() > 3 || (method == "POST" && pattern.back() == "jobs");
+}
+
 HttpResponse TooFast(const pb::TeamRecord& team) {
   const std::string rate = std::to_string(RequestsPerSecondMax(team));
   HttpResponse response =
@@ -205,9 +210,13 @@ bool Router::Admit(const Principal& caller) {
 }
 
 Task<HttpResponse> Router::Handle(const Route& route, ApiCall& call) {
-  if (call.caller.admin && IsOfCatalog(route.pattern)) co_await gatekeeper_->RequireMetadata();
+  const bool is_in_doubt = call.caller.admin && IsOfCatalog(route.pattern);
+  const bool shows_it = NeedsRecord(route.method, route.pattern);
+  if (is_in_doubt && !shows_it) co_await gatekeeper_->RequireMetadata();
   if (before_change_ && route.method != "GET") co_await before_change_(call);
-  co_return co_await route.handler(call);
+  Result<HttpResponse> response = co_await Try(route.handler(call));
+  if (is_in_doubt && response.Is(ErrorKind::kNotFound)) co_await gatekeeper_->RequireMetadata();
+  co_return std::move(response.value());
 }
 
 }  // namespace eshuf
