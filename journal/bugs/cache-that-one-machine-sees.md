@@ -26,3 +26,7 @@ subfolder was missed. And where an open took 120 ms, 64 files never fitted the 6
 load failed. The sample now has one file of each of up to 512 folders, or 16 prefixes, and a worker checks as many as it
 can in 3 s. See `test_a_cache_is_refused_if_only_one_machine_sees_a_subfolder` and
 `test_a_cache_in_a_very_slow_store_is_confirmed`.
+
+**Third fix.** That tester also read that a brief denial during this check discarded the whole load. It now only delays
+it: see `test_a_brief_denial_does_not_fail_a_cache_that_has_been_read`. The 3 s also count the time in line, so that
+many parts which end together do not all get their answers too late. That has no test.

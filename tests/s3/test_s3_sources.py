@@ -178,3 +178,15 @@ def test_a_worker_without_keys_does_not_hide_that_an_object_is_gone(s3_cluster, 
         del s3_cluster.environment[variable]
     empty(s3_cluster, s3_cluster.workers[:1])
     assert "000.txt: no such file" in s3_cluster.fail("submit", "data", "--seed=1", "--wait")
+
+
+def test_a_brief_denial_does_not_fail_a_cache_that_has_been_read(s3_cluster, proxy, bucket):
+    def deny_the_first_checks(request):
+        denials = sum(fault == "deny" for _, _, fault in proxy.requests)
+        return "deny" if not is_read(request) and denials < 6 else None
+
+    put_objects(bucket, 1)
+    proxy.meddle = deny_the_first_checks
+    command = ("dataset", "add", "data", bucket.url("in/"), "--cache")
+    s3_cluster.run(*command, env=straight_to(bucket, s3_cluster))
+    assert any(fault for _, _, fault in proxy.requests)

@@ -142,12 +142,10 @@ Task<pb::Empty> SourceReads::Check(const pb::CheckFiles& request) {
   const Instant asked = worker_->host.Now();
   Semaphore& turns = request.is_awaited() ? awaited_checks_ : routine_checks_;
   const Semaphore::Permit turn = co_await turns.Acquire();
-  if (worker_->host.Now() - asked > CheckPatience(request.is_awaited())) {
+  if (worker_->host.Now() - asked > CheckPatience(request.is_awaited()) / 2) {
     throw Error(ErrorKind::kUnavailable, "too many files are being checked");
   }
-  const Instant begun = worker_->host.Now();
   for (const pb::Extent& extent : request.unit().extents()) {
-    if (request.is_awaited() && worker_->host.Now() - begun > kAwaitedCheckMax) break;
     const auto check = [&] {
       const ReadMonitor monitor(std::bind_front(EndLongWait, GivenPath(extent.file())));
       ProbeSource(request.roots(), extent.file());
@@ -157,6 +155,7 @@ Task<pb::Empty> SourceReads::Check(const pb::CheckFiles& request) {
       throw Error(ErrorKind::kExhausted, "{}", checked.error().what());
     }
     checked.ThrowIfFailed();
+    if (request.is_awaited() && worker_->host.Now() - asked > kAwaitedCheckMax) break;
   }
   co_return pb::Empty();
 }

@@ -136,9 +136,13 @@ Task<> RequireSeenByAll(CoordinatorContext& coordinator, std::string team,
   co_await Race(fleet.host, asking.Join(), fleet.host.Sleep(kLastWitnessPatience));
   const Error failure =
       answers.failure.value_or(Error(ErrorKind::kUnavailable, "no other is live"));
-  if (failure.kind() == ErrorKind::kInvalid || failure.kind() == ErrorKind::kDenied) {
+  if (failure.kind() == ErrorKind::kInvalid) {
     throw Error(ErrorKind::kInvalid,
                 "--cache is refused, since the worker at {} cannot read the input: {}",
+                answers.failed_at, failure.what());
+  }
+  if (failure.kind() == ErrorKind::kDenied) {
+    throw Error(ErrorKind::kUnavailable, "the worker at {} may not read the cache's files: {}",
                 answers.failed_at, failure.what());
   }
   if (answers.seen >= needed) co_return;

@@ -16,7 +16,8 @@ Task<> ProbeFiles(Fleet fleet, const pb::CheckFiles& request);
 
 // For files that are about to become a cache's source. Only one worker has read each, and its
 // machine may be the only one that can, so other machines look at some from all over the tree.
-// Throws kInvalid if one cannot read them, and kUnavailable if too few have answered.
+// Throws kInvalid if one lacks them, and kUnavailable if one is denied them or too few have
+// answered.
 Task<> RequireSeenByAll(CoordinatorContext& coordinator, std::string team,
                         const google::protobuf::RepeatedPtrField<pb::DatasetFile>& files);
 
