@@ -13,4 +13,4 @@ client that lies could then store without end. But they could before: only renew
 **Test.** `test_what_a_refused_part_has_left_does_not_count_against_the_next`.
 
 **Left.** A load is still charged with what another part sends beside it, also if that one is then refused or killed.
-`test_a_part_that_fits_is_taken_beside_the_leftovers_of_another` in `tests/open/test_open_caveats.py` shows that, and is expected to fail.
+That was [fixed later](quota-had-three-ledgers.md).

@@ -362,12 +362,11 @@ uint64_t BlobStore::NameSum(OwnerId owner) {
   return Succeeds(add_up) ? sum : kUnreadableSum;
 }
 
-uint64_t BlobStore::FileBytes(OwnerId owner) {
-  uint64_t bytes = 0;
+void BlobStore::ForEachFileSize(OwnerId owner,
+                                const std::function<void(std::string_view, uint64_t)>& use) {
   for (const Disk::NameSource next = WalkNames(owner); const auto name = next();) {
-    Succeeds([&] { bytes += disk_->Open(PathOf(owner, *name))->Size(); });
+    Succeeds([&] { use(*name, disk_->Open(PathOf(owner, *name))->Size()); });
   }
-  return bytes;
 }
 
 void BlobStore::RemoveOwner(OwnerId owner) {

@@ -202,6 +202,11 @@ class FileLoader : public UnitLoader {
       co_await call->Receive(step);
       if (!step.has_counts()) *step.mutable_counts() = before;
       if (step.counts().file_bytes_read() != before.file_bytes_read()) moved = host.Now();
+      // At once, since a compressed file is one unit, however large.
+      for (size_t index = unit.list.blocks_size(); const auto& found : step.found().blocks()) {
+        if (request.keep() != pb::LoadUnit::STORED) break;
+        session_->CountSent(number, index++, DecodedDigestOf(found.block()).bytes());
+      }
       AppendBlocks(unit.list, std::move(*step.mutable_found()));
       if (step.counts().file_bytes_read() > unit.counts.file_bytes_read()) setbacks.NoteProgress();
       part_->Count(unit, step.counts());
@@ -213,7 +218,6 @@ class FileLoader : public UnitLoader {
   Task<> Copy(pb::LoadedBlock& loaded) {
     const Semaphore::Permit permit = co_await copies_->Acquire();
     co_await part_->sender.Replicate(loaded);  // A lost block is read again before the seal.
-    session_->CountSent(DecodedDigestOf(loaded.block()).bytes());
   }
 
   PartLoad* part_;

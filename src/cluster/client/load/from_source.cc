@@ -186,7 +186,7 @@ class Pass {
     *out.loaded->mutable_block() = std::move(stored);
     const Instant began = host_->Now();
     co_await part_->sender.Store(*out.loaded, blob);
-    part_->session.CountSent(out.plain.digest().bytes());
+    part_->session.CountSent(out.unit, out.index, out.plain.digest().bytes());
     if (2 * out.room.size() >= limits_.batch_bytes) window_.Note(host_->Now() - began);
   }
 

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "cluster/client/api_client.h"
 #include "cluster/client/load/placer.h"
@@ -41,8 +42,12 @@ class UploadSession {
   // Tells the user what the grant waits for, unless that has been told.
   void TellOfWait();
 
-  void CountSent(uint64_t record_bytes) {
-    request_.set_bytes_sent(request_.bytes_sent() + record_bytes);
+  // A block that is sent or read again counts once.
+  void CountSent(size_t unit, size_t block, uint64_t record_bytes) {
+    if (unit >= sent_.size()) sent_.resize(unit + 1);
+    if (block >= sent_[unit].size()) sent_[unit].resize(block + 1);
+    const uint64_t before = std::exchange(sent_[unit][block], record_bytes);
+    request_.set_bytes_sent(request_.bytes_sent() - before + record_bytes);
   }
 
   // The first dictionary that any part of the upload has proposed.
@@ -84,6 +89,7 @@ class UploadSession {
 
   ApiClient* api_;
   pb::UploadRequest request_;
+  std::vector<std::vector<uint64_t>> sent_;  // Bytes of records, by unit and block.
   pb::UploadGrant grant_;
   WorkerMemory memory_{};
   bool sending_ = true;

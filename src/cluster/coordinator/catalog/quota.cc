@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 #include <sstream>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -37,6 +38,14 @@ Task<pb::PartTally> TallyParts(MetaStore& meta, pb::DatasetRecord upload) {
 
 namespace {
 
+// Which loads a sum counts.
+struct LoadView {
+  std::optional<Load> asker;
+  // A killed load is listed for a while after another has recorded its part. Telling that takes a
+  // listing of the parts, so a sum that may be too high comes first.
+  bool exact = true;
+};
+
 // Adds up teams' usage: first that of the datasets, and then that of the jobs.
 class UsageSum {
  public:
@@ -44,7 +53,7 @@ class UsageSum {
     if (dataset.state() == pb::DatasetRecord::REMOVED) {
       removed_[dataset.id()] = StoredBytes(dataset.contents());
     } else if (dataset.state() == pb::DatasetRecord::UPLOADING) {
-      uploads_.push_back(dataset);
+      uploads_.emplace(dataset.id(), dataset);
     } else {
       usages_[dataset.team()].stored_bytes += StoredBytes(dataset.contents());
     }
@@ -62,19 +71,45 @@ class UsageSum {
     }
   }
 
-  // With the parts of the uploads of one team, or of all if `team` is empty.
-  Task<std::map<std::string, Usage>> Total(MetaStore& meta, std::string team) {
-    for (const pb::DatasetRecord& upload : uploads_) {
-      if (!team.empty() && upload.team() != team) continue;
+  // With the uploads of one team, or of all if `team` is empty. Parts are counted before loads, so
+  // that one that is recorded meanwhile does not count twice.
+  Task<std::map<std::string, Usage>> Total(MetaStore& meta, std::string team, LoadView view = {}) {
+    std::erase_if(uploads_, [&](auto& one) { return !team.empty() && one.second.team() != team; });
+    if (uploads_.empty()) co_return std::move(usages_);
+    for (const auto& [id, upload] : uploads_) {
       const pb::PartTally tally = co_await TallyParts(meta, upload);
       usages_[upload.team()].stored_bytes += tally.stored_bytes();
+    }
+    std::map<OwnerId, std::map<uint64_t, uint64_t>> sent;  // A part that is sent twice counts once.
+    for (const auto& [load, bytes, fence] : co_await ListLoads(meta)) {
+      if (bytes == 0 || !uploads_.contains(load.upload) || !Counts(load, view.asker)) continue;
+      sent[load.upload][load.part] = std::max(sent[load.upload][load.part], bytes);
+    }
+    for (auto& [id, parts] : sent) {
+      if (view.exact) {
+        const MetaListing recorded = co_await meta.List(keys::Under(keys::kParts, id), 0);
+        for (const MetaEntry& part : recorded.entries) parts.erase(StoredId(part.key));
+      }
+      Usage& usage = usages_[uploads_.at(id).team()];
+      for (const auto& [part, bytes] : parts) {
+        usage.stored_bytes += bytes;
+        usage.loading_bytes += bytes;
+      }
     }
     co_return std::move(usages_);
   }
 
  private:
+  [[nodiscard]] bool Counts(const Load& load, const std::optional<Load>& asker) const {
+    if (!asker || !uploads_.contains(asker->upload)) return true;
+    const auto place = [this](const Load& of) {
+      return std::tuple(uploads_.at(of.upload).created(), of.upload, of.part);
+    };
+    return load.paused() ? place(load) != place(*asker) : place(load) < place(*asker);
+  }
+
   std::map<std::string, Usage> usages_;
-  std::vector<pb::DatasetRecord> uploads_;
+  std::map<OwnerId, pb::DatasetRecord> uploads_;
   std::map<uint64_t, uint64_t> removed_;  // By id: the bytes of those that only jobs keep.
   std::set<std::pair<std::string, uint64_t>> kept_;  // Team and dataset.
 };
@@ -82,11 +117,15 @@ class UsageSum {
 std::optional<Error> Refusal(const pb::TeamRecord& team, Usage usage, Usage more) {
   if (team.stored_bytes_max() != 0 &&
       usage.stored_bytes + more.stored_bytes > team.stored_bytes_max()) {
+    const std::string loads = fmt::format(
+        ". Its unfinished loads have sent {}; one that was killed counts for up to six hours, or "
+        "until `eshuf dataset rm`",
+        FormatSize(usage.loading_bytes));
     return Error(ErrorKind::kExhausted,
                  "team {} stores {}, and {} more would pass its quota of {}: remove old epochs or "
-                 "datasets",
+                 "datasets{}",
                  team.name(), FormatSize(usage.stored_bytes), FormatSize(more.stored_bytes),
-                 FormatSize(team.stored_bytes_max()));
+                 FormatSize(team.stored_bytes_max()), usage.loading_bytes > 0 ? loads : "");
   }
   if (team.jobs_max() != 0 && more.jobs != 0 && usage.jobs + more.jobs > team.jobs_max()) {
     return Error(ErrorKind::kExhausted, "team {} is at its quota of {} queued or running jobs",
@@ -100,10 +139,26 @@ Task<MetaEntry> LastGrowth(MetaStore& meta, const pb::TeamRecord& team) {
   co_return (co_await meta.Get(key)).value_or(MetaEntry{.key = key});
 }
 
-Task<Usage> RequireRoom(MetaStore& meta, const pb::TeamRecord& team, Usage more) {
-  const Usage usage = co_await MeasureUsage(meta, team.name());
-  if (const std::optional<Error> refusal = Refusal(team, usage, more)) throw Error(*refusal);
-  co_return usage;
+Task<Usage> Measure(MetaStore& meta, std::string team, LoadView view) {
+  UsageSum sum;
+  for (const auto& one : co_await ListRecords<pb::DatasetRecord>(meta, keys::Of(keys::kDatasets))) {
+    sum.Add(one.record);
+  }
+  for (const auto& one :
+       co_await ListRecords<pb::JobRecord>(meta, keys::Under(keys::kJobs, team))) {
+    sum.Add(one.record);
+  }
+  co_return (co_await sum.Total(meta, team, view))[team];
+}
+
+Task<Usage> RequireRoom(MetaStore& meta, const pb::TeamRecord& team, Usage more,
+                        std::optional<Load> load = {}) {
+  for (LoadView view{.asker = load, .exact = false};; view.exact = true) {
+    const Usage usage = co_await Measure(meta, team.name(), view);
+    const std::optional<Error> refusal = Refusal(team, usage, more);
+    if (!refusal) co_return usage;
+    if (view.exact || usage.loading_bytes == 0) throw Error(*refusal);
+  }
 }
 
 MetaTransaction Guard(const MetaEntry& last_growth, std::string note) {
@@ -114,15 +169,7 @@ MetaTransaction Guard(const MetaEntry& last_growth, std::string note) {
 }  // namespace
 
 Task<Usage> MeasureUsage(MetaStore& meta, std::string team) {
-  UsageSum sum;
-  for (const auto& one : co_await ListRecords<pb::DatasetRecord>(meta, keys::Of(keys::kDatasets))) {
-    sum.Add(one.record);
-  }
-  for (const auto& one :
-       co_await ListRecords<pb::JobRecord>(meta, keys::Under(keys::kJobs, team))) {
-    sum.Add(one.record);
-  }
-  co_return (co_await sum.Total(meta, team))[team];
+  return Measure(meta, std::move(team), {});
 }
 
 Task<std::map<std::string, Usage>> MeasureUsageOfAll(Catalog& catalog) {
@@ -132,32 +179,15 @@ Task<std::map<std::string, Usage>> MeasureUsageOfAll(Catalog& catalog) {
   co_return co_await sum.Total(catalog.meta, "");
 }
 
-Task<Allowance> CheckQuota(MetaStore& meta, pb::TeamRecord team, Usage more) {
+Task<Allowance> CheckQuota(MetaStore& meta, pb::TeamRecord team, Usage more,
+                           std::optional<Load> load) {
   if (!HasQuota(team)) co_return Allowance{};
   const MetaEntry last_growth = co_await LastGrowth(meta, team);
   const uint64_t stored_bytes =
-      (co_await RequireRoom(meta, team, more)).stored_bytes + more.stored_bytes;
+      (co_await RequireRoom(meta, team, more, load)).stored_bytes + more.stored_bytes;
   co_return Allowance{
       .guard = Guard(last_growth, ""),
       .spare_bytes = team.stored_bytes_max() == 0 ? 0 : team.stored_bytes_max() - stored_bytes};
-}
-
-Task<uint64_t> BytesOfEarlierLoads(MetaStore& meta, pb::DatasetRecord upload) {
-  std::map<OwnerId, std::map<uint32_t, uint64_t>> sent;  // A part that is sent twice counts once.
-  for (const auto& [load, bytes_sent, fence] : co_await ListLoads(meta)) {
-    if (load.upload == upload.id() || bytes_sent == 0) continue;
-    sent[load.upload][load.part] = std::max(sent[load.upload][load.part], bytes_sent);
-  }
-  uint64_t bytes = 0;
-  for (const auto& [id, parts] : sent) {
-    const auto other = co_await ReadRecord<pb::DatasetRecord>(meta, keys::Of(keys::kDatasets, id));
-    if (other && (*other)->team() == upload.team() &&
-        (*other)->state() == pb::DatasetRecord::UPLOADING &&
-        std::pair((*other)->created(), id) < std::pair(upload.created(), OwnerId(upload.id()))) {
-      for (const auto& [part, part_bytes] : parts) bytes += part_bytes;
-    }
-  }
-  co_return bytes;
 }
 
 // Usage falls without a change to the note, so the note can only allow, and never refuse.

@@ -3,8 +3,10 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 
+#include "cluster/coordinator/catalog/loads.h"
 #include "cluster/coordinator/catalog/records.h"
 #include "runtime/base/task.h"
 
@@ -13,8 +15,9 @@ namespace eshuf {
 struct Catalog;
 
 struct Usage {
-  uint64_t stored_bytes = 0;  // Of datasets, recorded parts, and epochs that are made or to be.
-  uint64_t jobs = 0;          // Queued or running.
+  uint64_t stored_bytes = 0;   // Of datasets, loads, and epochs that are made or to be.
+  uint64_t jobs = 0;           // Queued or running.
+  uint64_t loading_bytes = 0;  // Those of the stored bytes that are in no recorded part.
 };
 
 struct Allowance {
@@ -33,8 +36,11 @@ Task<pb::PartTally> TallyParts(MetaStore& meta, pb::DatasetRecord upload);
 Task<Usage> MeasureUsage(MetaStore& meta, std::string team);
 Task<std::map<std::string, Usage>> MeasureUsageOfAll(Catalog& catalog);
 
-// Throws kExhausted if the team has no room for `more`. A team without quotas costs nothing.
-Task<Allowance> CheckQuota(MetaStore& meta, pb::TeamRecord team, Usage more);
+// Throws kExhausted if the team has no room for `more`, which is all that this load has sent. Of
+// the loads under way, only those of earlier uploads and lower parts count, so that two never
+// refuse each other. A team without quotas costs nothing.
+Task<Allowance> CheckQuota(MetaStore& meta, pb::TeamRecord team, Usage more,
+                           std::optional<Load> load = {});
 
 // The same, for growth by exactly `more`. Its guard records the usage with that growth, and
 // checks in the same second start from there, so that a burst does not read the team's records each
@@ -45,9 +51,5 @@ Task<MetaTransaction> CheckQuotaForJob(MetaStore& meta, pb::TeamRecord team, Usa
 inline bool HasQuota(const pb::TeamRecord& team) {
   return team.stored_bytes_max() != 0 || team.jobs_max() != 0;
 }
-
-// What the loads of the team's earlier uploads have sent and not yet recorded. A load that was
-// killed counts until it is given up. Later uploads do not, so that two never refuse each other.
-Task<uint64_t> BytesOfEarlierLoads(MetaStore& meta, pb::DatasetRecord upload);
 
 }  // namespace eshuf

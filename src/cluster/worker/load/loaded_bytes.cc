@@ -1,7 +1,10 @@
 #include "cluster/worker/load/loaded_bytes.h"
 
 #include <algorithm>
+#include <charconv>
+#include <vector>
 
+#include "cluster/protocol/load_blocks.h"
 #include "records/codec/coded_record.h"
 
 namespace eshuf {
@@ -11,6 +14,15 @@ constexpr size_t kUploadsRememberedMax = 1024;
 
 // That of coded records of one byte, with their sizes.
 constexpr double kRecordShareMin = 1.0 / (1 + CodingBytesMax(1, 1) + sizeof(uint32_t));
+
+// The label of a block's unit begins with its part. UINT32_MAX for any other blob.
+uint32_t PartOf(std::string_view name) {
+  uint32_t part = UINT32_MAX;
+  if (name.starts_with(kBlockNamePrefix)) {
+    std::from_chars(name.begin() + kBlockNamePrefix.size(), name.end(), part);
+  }
+  return part;
+}
 
 }  // namespace
 
@@ -24,14 +36,28 @@ void LoadedBytes::NoteBlock(const pb::Blob& blob, uint64_t record_bytes) {
 // No more than the blocks' own bytes count, since a few that code very well may not be typical.
 Task<pb::LoadedBytes> LoadedBytes::Count(const pb::CountLoaded& request) {
   const OwnerId upload(request.upload());
+  const auto& wanted = request.wanted();
   uint64_t stored_bytes = 0;
-  co_await worker_->host.Offload([&] { stored_bytes = worker_->blobs.FileBytes(upload); });
+  std::vector<uint64_t> of_wanted(wanted.size());
+  const auto add = [&](std::string_view name, uint64_t bytes) {
+    const uint32_t part = PartOf(name);
+    const auto found = std::ranges::lower_bound(wanted, part);
+    if (part >= request.parts()) {
+      stored_bytes += bytes;
+    } else if (found != wanted.end() && *found == part) {
+      of_wanted[found - wanted.begin()] += bytes;
+    }
+  };
+  co_await worker_->host.Offload([&] { worker_->blobs.ForEachFileSize(upload, add); });
   double share = kRecordShareMin;
   if (const auto seen = seen_.find(upload); seen != seen_.end()) {
     share = std::clamp(seen->second.record_bytes / (seen->second.blob_bytes + 1), share, 1.0);
   }
   pb::LoadedBytes loaded;
   loaded.set_record_bytes(static_cast<uint64_t>(share * static_cast<double>(stored_bytes)));
+  for (const uint64_t bytes : of_wanted) {
+    loaded.add_of_wanted(static_cast<uint64_t>(share * static_cast<double>(bytes)));
+  }
   co_return loaded;
 }
 

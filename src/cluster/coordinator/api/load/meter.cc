@@ -11,6 +11,7 @@ namespace eshuf {
 namespace {
 
 constexpr size_t kAskedAtOnce = 64;
+constexpr int kPartsInAMessage = 4096;
 constexpr Duration kPatience = 2s;
 constexpr Duration kWaitMax = 200ms;
 
@@ -23,51 +24,67 @@ constexpr Duration kPauseMax = 30s;
 constexpr uint64_t kSlackFactor = 2;
 constexpr uint64_t kSlackBytes = 64 * kKiB;
 
-Task<> AddWorker(RpcClient& rpc, pb::Peer worker, OwnerId upload, uint64_t& bytes) {
-  pb::CountLoaded request;
-  request.set_upload(upload);
-  auto loaded = co_await Try(rpc.Ask<pb::LoadedBytes>(worker, request, kPatience));
-  if (loaded.ok()) bytes += loaded.value().record_bytes();
+// `bytes` is by part.
+Task<> AddWorker(RpcClient& rpc, pb::Peer worker, pb::CountLoaded request,
+                 std::map<uint32_t, uint64_t>& bytes) {
+  for (auto next = bytes.begin(); next != bytes.end(); request.clear_wanted()) {
+    for (; next != bytes.end() && request.wanted_size() < kPartsInAMessage; ++next) {
+      request.add_wanted(next->first);
+    }
+    auto loaded = co_await Try(rpc.Ask<pb::LoadedBytes>(worker, request, kPatience));
+    if (!loaded.ok()) co_return;
+    for (int i = 0; const uint64_t of_part : loaded.value().of_wanted()) {
+      bytes[request.wanted(i++)] += of_part + loaded.value().record_bytes() / request.parts();
+    }
+  }
 }
 
 }  // namespace
 
-Task<uint64_t> UploadMeter::BytesAtLeast(Load load) {
+Task<uint64_t> UploadMeter::BytesAtLeast(Load load, uint32_t parts) {
   const OwnerId upload = load.upload;
   Host& host = coordinator_->host;
   std::erase_if(readings_, [&](const auto& entry) {
     return entry.second.next_due < host.Now() - kUploadIdleMax;
   });
-  Reading& known = readings_.try_emplace(upload, 0, host.Now()).first->second;
-  known.first_bytes.try_emplace(load.incarnation);
+  const std::pair key(load.part, load.incarnation);
+  Reading& known = readings_.try_emplace(upload, host.Now()).first->second;
+  known.loads[key].wanted = host.Now();
   if (known.next_due <= host.Now()) {
     known.next_due = Instant::max();
-    countings_.Spawn(Count(upload));
+    countings_.Spawn(Count(upload, parts));
     co_await WaitAtMost(host, counted_, kWaitMax);
   }
-  Reading& reading = readings_[upload];
-  const uint64_t first = reading.first_bytes[load.incarnation].value_or(reading.bytes);
-  co_return reading.bytes - std::min(reading.bytes, first);
+  const Gain& gain = readings_[upload].loads[key];
+  co_return gain.last - gain.first.value_or(0);
 }
 
-Task<> UploadMeter::Count(OwnerId upload) {
+Task<> UploadMeter::Count(OwnerId upload, uint32_t parts) {
   Host& host = coordinator_->host;
   const Fleet& fleet = coordinator_->fleet;
   const Instant began = host.Now();
   std::vector<pb::Peer> workers;
   for (const Member* worker : fleet.roster.Usable()) workers.push_back(worker->peer());
-  const auto loads = readings_[upload].first_bytes;
-  uint64_t bytes = 0;
+  std::erase_if(readings_[upload].loads,
+                [&](const auto& one) { return one.second.wanted < began - kUploadIdleMax; });
+  const auto loads = readings_[upload].loads;
+  std::map<uint32_t, uint64_t> bytes;
+  for (const auto& [key, gain] : loads) bytes[key.first] = 0;
+  pb::CountLoaded request;
+  request.set_upload(upload);
+  request.set_parts(parts);
   co_await ForEach(host, workers.size(), kAskedAtOnce,
-                   [&](size_t i) { return AddWorker(fleet.rpc, workers[i], upload, bytes); });
-  bytes /= kSlackFactor * fleet.roster.CopiesOwed(coordinator_->options.DocumentCopies());
+                   [&](size_t i) { return AddWorker(fleet.rpc, workers[i], request, bytes); });
+  const uint64_t copies =
+      kSlackFactor * fleet.roster.CopiesOwed(coordinator_->options.DocumentCopies());
   const Duration pause =
       (kPauseForEachWorker * workers.size()) + (kPauseForTimeTaken * (host.Now() - began));
   Reading& reading = readings_[upload];
-  reading.bytes = bytes - std::min(bytes, kSlackBytes);
   reading.next_due = host.Now() + std::min(pause, kPauseMax);
-  for (const auto& [load, first] : loads) {
-    reading.first_bytes[load] = std::min(first.value_or(reading.bytes), reading.bytes);
+  for (const auto& [key, before] : loads) {
+    Gain& gain = reading.loads[key];
+    gain.last = std::max(bytes[key.first] / copies, kSlackBytes) - kSlackBytes;
+    gain.first = std::min(before.first.value_or(gain.last), gain.last);
   }
   counted_.NotifyAll();
 }

@@ -18,19 +18,23 @@ class UploadMeter {
   explicit UploadMeter(CoordinatorContext& coordinator)
       : coordinator_(&coordinator), countings_(coordinator.host) {}
 
-  // The bytes of records that the upload has gained at least, from its first count during this load
-  // to its last. It begins the next if one is due, and waits a moment for that. Blocks that faults
-  // have left twice are allowed for. What earlier loads have left is the healer's to delete.
-  Task<uint64_t> BytesAtLeast(Load load);
+  // The bytes of records that the load's part has gained at least, from its first count during this
+  // load to its last. It begins the next if one is due, and waits a moment for that. Blocks that
+  // faults have left twice are allowed for. What earlier loads have left is the healer's to delete.
+  Task<uint64_t> BytesAtLeast(Load load, uint32_t parts);
 
  private:
+  struct Gain {
+    std::optional<uint64_t> first;
+    uint64_t last = 0;
+    Instant wanted;
+  };
   struct Reading {
-    uint64_t bytes = 0;
     Instant next_due;  // Far off while the workers are being asked.
-    std::map<uint64_t, std::optional<uint64_t>> first_bytes;  // By the incarnations of loads.
+    std::map<std::pair<uint32_t, uint64_t>, Gain> loads;  // By part and incarnation.
   };
 
-  Task<> Count(OwnerId upload);
+  Task<> Count(OwnerId upload, uint32_t parts);
 
   CoordinatorContext* coordinator_;
   std::map<OwnerId, Reading> readings_;

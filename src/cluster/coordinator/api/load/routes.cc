@@ -64,51 +64,27 @@ void Authorize(CoordinatorContext& coordinator, const Principal& caller, uint32_
 }
 
 // Ends a load that is past the quota already. What it has sent counts once, also if it is recorded.
-Task<> RequireRoom(Catalog& catalog, const pb::TeamRecord& team, const StoredDataset& upload,
-                   const pb::UploadRequest& request, uint64_t reported_bytes) {
-  if (request.bytes_sent() == 0 || team.stored_bytes_max() == 0) co_return;
-  const Usage more{.stored_bytes = request.bytes_sent()};
-  Result<Allowance> room = co_await Try(CheckQuota(catalog.meta, team, more));
-  if (room.Is(ErrorKind::kExhausted)) {
-    if (co_await catalog.datasets.Part(OwnerId(request.upload()), request.part())) co_return;
-    if (request.bytes_sent() > reported_bytes) {
-      throw Error(
-          ErrorKind::kExhausted,
-          "team {} would pass its quota of {}, since the workers have been sent at least {} "
-          "of parts of this dataset that are not recorded",
-          team.name(), FormatSize(team.stored_bytes_max()), FormatSize(request.bytes_sent()));
-    }
+Task<> RequireRoom(Catalog& catalog, const pb::TeamRecord& team, Load load, uint64_t bytes) {
+  if (bytes == 0 || team.stored_bytes_max() == 0) co_return;
+  const Usage more{.stored_bytes = bytes};
+  const Result<Allowance> room = co_await Try(CheckQuota(catalog.meta, team, more, load));
+  if (room.Is(ErrorKind::kExhausted) && co_await catalog.datasets.Part(load.upload, load.part)) {
+    co_return;
   }
-  const uint64_t spare_bytes = room.value().spare_bytes;
-  const uint64_t earlier_bytes = co_await BytesOfEarlierLoads(catalog.meta, upload.record);
-  if (earlier_bytes <= spare_bytes) co_return;
-  throw Error(
-      ErrorKind::kExhausted,
-      "team {} would pass its quota of {}, since its other loads have sent {}. One that was "
-      "killed counts for up to six hours, or until `eshuf dataset rm`",
-      team.name(), FormatSize(team.stored_bytes_max()), FormatSize(earlier_bytes));
+  room.ThrowIfFailed();
 }
 
 // A load whose part is recorded has ended, but its client may still wait for the join.
-// What the workers have gained beyond the recorded parts may be of any part, so it counts in the
-// load's own check, and for other loads only if there is no other part.
 Task<> RenewLoad(Catalog& catalog, UploadMeter& meter, const pb::TeamRecord& team,
-                 const StoredDataset& upload, pb::UploadRequest request) {
-  co_await catalog.datasets.KeepAlive(OwnerId(upload->id()));
-  const uint64_t reported_bytes = request.bytes_sent();
-  uint64_t counted_bytes = reported_bytes;
+                 const StoredDataset& upload, const pb::UploadRequest& request) {
+  const Load load = LoadOf(upload, request);
+  co_await catalog.datasets.KeepAlive(load.upload);
+  uint64_t bytes = request.bytes_sent();
   const bool has_quota = team.stored_bytes_max() != 0;
-  if (has_quota) {
-    uint64_t held = co_await meter.BytesAtLeast(LoadOf(upload, request));
-    if (held > request.bytes_sent()) {
-      held -= std::min(held, (co_await TallyParts(catalog.meta, upload.record)).stored_bytes());
-      request.set_bytes_sent(std::max(held, request.bytes_sent()));
-    }
-    if (upload->parts() == 1) counted_bytes = request.bytes_sent();
-  }
-  if (co_await catalog.loads.Renew(LoadOf(upload, request), counted_bytes, has_quota)) {
-    co_await RequireRoom(catalog, team, upload, request, reported_bytes);
-  } else if (!co_await catalog.datasets.Part(OwnerId(upload->id()), request.part())) {
+  if (has_quota) bytes = std::max(bytes, co_await meter.BytesAtLeast(load, upload->parts()));
+  if (co_await catalog.loads.Renew(load, bytes, has_quota)) {
+    co_await RequireRoom(catalog, team, load, bytes);
+  } else if (!co_await catalog.datasets.Part(load.upload, load.part)) {
     throw LoadEnded();
   }
 }
@@ -141,7 +117,7 @@ Task<HttpResponse> GrantUpload(CoordinatorContext& coordinator, UploadMeter& met
     co_await coordinator.catalog.loads.Begin(LoadOf(upload, request));
     // The load's count begins before it can store anything.
     if (call.caller.team.stored_bytes_max() != 0) {
-      co_await meter.BytesAtLeast(LoadOf(upload, request));
+      co_await meter.BytesAtLeast(LoadOf(upload, request), upload->parts());
     }
   }
   co_await roster.DrainsKnown();
