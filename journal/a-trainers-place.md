@@ -38,6 +38,9 @@ forks. The line from the workers to their rank also replaced the flags in shared
 
 With workers, torchdata saves whichever iterator was made last, for any dataset, and persistent workers have only one. That is still open.
 
+The whole test ran once, before a tester's finds were mended: 2,664 combinations, each resumed from every checkpoint, or from three if it had
+workers. Sixteen never ended, and are now left out: a look within the loop of a plain loader's persistent workers makes PyTorch begin that loop again.
+
 **Old checkpoints.** 0.4.0 saved 156 combinations, and the new code resumed up to ten checkpoints of each. Only three kinds were neither exact nor refused as
 the manual says, and 0.4.0 resumes those wrongly too. Two are now refused, and one is [a bookmark without its epoch](bugs/bookmark-takes-pass-for-epoch.md).
 
