@@ -74,6 +74,15 @@ def test_a_changed_file_is_refused_at_another_path(lab):
         assert "has other records" in error
 
 
+def test_a_new_source_may_have_a_file_named_as_one_of_a_moved_source(lab):
+    lab.run("dataset", "add", "web", write_records(lab.folder / "old/web/part-0.txt", WEB))
+    job = lab.client.submit("web", seed=1, exclude=["web:3"]).name
+    (lab.folder / "old").rename(lab.folder / "new")
+    write_records(lab.folder / "code/part-0.txt", CODE)
+    lab.run("shuffle", "new/web", "code", "-o", "out", "--seed=1", *after(job, 1))
+    assert sorted(eshuf.open_folder(lab.folder / "out")) == sorted(WEB[:3] + WEB[4:] + CODE)
+
+
 @pytest.mark.parametrize(("excluded", "repeat"), [([("web", 3)], 1), ([], 0.5)])
 def test_a_folder_that_cannot_tell_a_new_source_from_a_changed_one_is_refused(
     lab, excluded, repeat

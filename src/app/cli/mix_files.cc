@@ -80,22 +80,26 @@ void AddInputsAsNames(std::span<const std::string> names, const Inputs& inputs, 
     }
   }
   Fingerprints found;
-  std::set<uint64_t> unmoved;
+  std::set<uint64_t> placed;
   for (const pb::InputFile& file : inputs.files) {
     const auto known = by_path.find(RealPathOf(file.path()));
     if (known == by_path.end() || file.stream()) continue;
-    unmoved.insert(found[names[file.source()]] = known->second);
+    placed.insert(found[names[file.source()]] = known->second);
   }
-  const auto guess = [&](const std::string& name, const Fingerprints& all, const std::string& key) {
-    const auto known = all.find(key);
-    if (known != all.end() && !unmoved.contains(known->second)) found.emplace(name, known->second);
-  };
-  for (const pb::InputFile& file : inputs.files)
-    guess(names[file.source()], by_file_name, last_of(file.path()));
+  Fingerprints named;
   for (const std::string& name : names) {
     const std::string last = last_of(RealPathOf(name.substr(0, name.find_last_not_of('/') + 1)));
-    guess(name, by_name, last.substr(0, last.find('.')));
+    const auto known = by_name.find(last.substr(0, last.find('.')));
+    if (known != by_name.end() && !placed.contains(known->second)) named[name] = known->second;
   }
+  // Many datasets have a `part-00000`, so a file's name counts only for one that is still missing.
+  for (const auto& [name, fingerprint] : named) placed.insert(fingerprint);
+  for (const pb::InputFile& file : inputs.files) {
+    const auto known = by_file_name.find(last_of(file.path()));
+    if (known != by_file_name.end() && !placed.contains(known->second))
+      found.emplace(names[file.source()], known->second);
+  }
+  found.merge(named);
   for (const auto& [name, fingerprint] : found) {
     pb::Mixture::EarlierName& earlier = *recipe.mix.add_earlier_names();
     earlier.set_name(name);
