@@ -279,6 +279,7 @@ Task<> AddAfter(CoordinatorContext& coordinator, const Principal& caller, nlohma
       co_return;
     }
   }
+  draft.job.add_ancestors(StoredId(earlier.value().job));
   draft.mix.after = std::make_shared<EarlierEpoch>(std::move(earlier.value()));
 }
 
