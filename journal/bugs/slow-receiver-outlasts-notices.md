@@ -18,3 +18,8 @@ time that it needs. A new drain waits 3 s for the copies of an outdated plan.
 
 **What else was tried or weighed.** The commit's rule allows a second for each MiB, which is most of a notice. An average over the
 healer's life would give up every copy when all links become slow together.
+
+With other dice the test still lost blocks. I guessed that all first copies had gone to the slow worker, but a fixed limit for
+them changed nothing. The rescue had been interrupted by a change of the workers, and was saving its document before it went on.
+An interrupted rescue now lists nothing, unless the document itself is leaving. Two of 45 seeds then still failed, until a new drain
+also waited only 3 s for a document to be saved. No test shows by itself that it waits only so long for copies.

@@ -54,16 +54,18 @@ Task<> Order(RpcClient& rpc, pb::Peer worker, const pb::CopyBlob& request) {
 
 }  // namespace
 
+bool HoldsUpADrain(const Roster& roster, Instant since, Instant now) {
+  return roster.last_drain_began() > since - kDrainIsNew && now > since + kDrainWaits;
+}
+
 Task<> CopyBatch::Watch(const Roster& roster) {
   do {
     co_await host_->Sleep(kWatchPause);
     called_off_ |= is_outdated_();
   } while (!called_off_);
   const Instant since = host_->Now();
-  const auto holds_up_a_drain = [&] {
-    return roster.last_drain_began() > since - kDrainIsNew && host_->Now() > since + kDrainWaits;
-  };
-  while (under_way_ > 0 && !holds_up_a_drain()) co_await host_->Sleep(kWatchPause);
+  while (under_way_ > 0 && !HoldsUpADrain(roster, since, host_->Now()))
+    co_await host_->Sleep(kWatchPause);
 }
 
 class Copier::Passage {
@@ -245,24 +247,30 @@ Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency 
   if (!destination->live || !HasRoom(*destination, cargo, urgency)) co_return false;
   if (batch != nullptr && batch->called_off()) co_return false;
 
-  roster.disks().Charge(destination->id(), cargo.bytes);
-  if (batch != nullptr) ++batch->under_way_;
-  const Instant began = fleet_.host.Now();
   Task<> watch = patience == 0 || urgency == Urgency::kCommit
                      ? ThrowIfItDawdles(cargo, destination->id(), patience)
                      : ThrowIfOutrun(cargo, sources.front(), destination->id(), patience, *batch);
+  co_return co_await Carry(cargo, request, *destination, std::move(watch), batch);
+}
+
+Task<bool> Copier::Carry(Cargo cargo, const pb::CopyBlob& request, const Member& destination,
+                         Task<> watch, CopyBatch* batch) {
+  Roster& roster = fleet_.roster;
+  roster.disks().Charge(destination.id(), cargo.bytes);
+  if (batch != nullptr) ++batch->under_way_;
+  const Instant began = fleet_.host.Now();
   const Result<> copied = co_await Try(
-      Race(fleet_.host, Order(fleet_.rpc, destination->peer(), request), std::move(watch)));
+      Race(fleet_.host, Order(fleet_.rpc, destination.peer(), request), std::move(watch)));
   if (batch != nullptr) --batch->under_way_;
-  if (copied.Is(ErrorKind::kExhausted)) roster.disks().NoteFull(destination->id());
-  if (copied.Is(ErrorKind::kUnavailable)) roster.Doubt(destination->id());
+  if (copied.Is(ErrorKind::kExhausted)) roster.disks().NoteFull(destination.id());
+  if (copied.Is(ErrorKind::kUnavailable)) roster.Doubt(destination.id());
   if (!copied.ok()) co_return false;
   bytes_copied_ += cargo.bytes;
   time_taken_ += fleet_.host.Now() - began;
   time_allowed_ += AmpleTimeFor(cargo);
   if (batch == nullptr) co_return true;
   for (CopyBatch::Times* const times :
-       {&batch->times_, &batch->times_by_source_[sources.front()]}) {
+       {&batch->times_, &batch->times_by_source_[WorkerId(request.sources(0).id())]}) {
     times->taken += fleet_.host.Now() - began;
     times->allowed += AmpleTimeFor(cargo);
   }

@@ -15,6 +15,7 @@
 
 #include "cluster/coordinator/fleet/fleet.h"
 #include "cluster/coordinator/fleet/takers.h"
+#include "cluster/protocol/blobs.pb.h"
 #include "cluster/protocol/ids.h"
 #include "runtime/base/signal.h"
 #include "runtime/base/task.h"
@@ -35,6 +36,10 @@ enum class Urgency : uint8_t {
   kLargeEpoch,
   kEvening,
 };
+
+// Whether work whose plan has been outdated since then has kept a new drain waiting for long
+// enough.
+bool HoldsUpADrain(const Roster& roster, Instant since, Instant now);
 
 // Copies that were planned together, and that something more urgent may overtake.
 class CopyBatch {
@@ -129,6 +134,8 @@ class Copier {
   Task<bool> Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency urgency,
                       std::function<const Member*()> choose, CopyBatch* batch, int patience = 0,
                       bool is_retry = false);
+  Task<bool> Carry(Cargo cargo, const pb::CopyBlob& request, const Member& destination,
+                   Task<> watch, CopyBatch* batch);
   Task<> ThrowIfItDawdles(Cargo cargo, WorkerId destination, int patience);
   Task<> ThrowIfOutrun(Cargo cargo, WorkerId source, WorkerId destination, int patience,
                        CopyBatch& batch);

@@ -49,6 +49,19 @@ Urgency UrgencyOf(size_t good, Urgency ordinary) {
   return good == 1 ? Urgency::kLastCopy : ordinary;
 }
 
+// To race with the saving of the documents, which is given a second for each MiB first.
+Task<> UntilADrainWaits(Fleet fleet, const Sight& sight, const Rivals& rivals, bool& waits) {
+  Host& host = fleet.host;
+  uint64_t bytes = 0;
+  for (const Pointer& pointer : sight.inventory.pointers) bytes += pointer.document.size();
+  co_await host.Sleep(1s * (bytes / kMiB));
+  while (!rivals.fleet_has_changed()) co_await host.Sleep(kReviewInterval);
+  for (const Instant since = host.Now(); !HoldsUpADrain(fleet.roster, since, host.Now());) {
+    co_await host.Sleep(kReviewInterval);
+  }
+  waits = true;
+}
+
 class Mender {
  public:
   Mender(CoordinatorContext& coordinator, Copier& copier, const Sight& sight, Urgency urgency,
@@ -206,13 +219,20 @@ Task<Mended> Mend(CoordinatorContext& coordinator, Copier& copier, const Sight& 
     present = UrgencyOf(level, urgency);
     co_await mender.Raise(level);
     if (mender.round_is_full() || batch.called_off()) mended.put_off = present;
+    // A document may take long to reach a slow worker. The next look finds these copies anyway.
+    if (level == 0 && batch.called_off() && !plan.document_is_leaving) co_return mended;
   }
   HolderChanges changes = co_await mender.Changes();
   for (const std::string& document : plan.to_save) {
     if (can_save) changes[document];
   }
   if (changes.empty()) co_return mended;
-  co_await PublishHolders(coordinator, sight.holding, std::move(changes), sight.inventory.pointers);
+  bool gave_way = false;
+  co_await Race(
+      coordinator.host,
+      PublishHolders(coordinator, sight.holding, std::move(changes), sight.inventory.pointers),
+      UntilADrainWaits(coordinator.fleet, sight, rivals, gave_way));
+  if (gave_way) co_return Mended{.put_off = UrgencyOf(0, urgency)};
   const std::string_view event = mender.only_spares() ? "spares_made" : "repaired";
   coordinator.host.Log(mender.copies_made() == 0 ? "holders_listed" : event, "{}: {} new copies",
                        IdText(sight.holding.owner), mender.copies_made());
