@@ -15,7 +15,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, TypeAlias
 from eshuf.errors import CorruptError, RefusedError
 from eshuf.formats import Format, has_header, header_for, make_format, trailer_bytes
 from eshuf.lookup import Lookup
-from eshuf.match import Match
+from eshuf.match import Match, are_of_one_run
 from eshuf.never_short import NeverShort
 from eshuf.place import Place
 from eshuf.records_crc import records_crc
@@ -127,7 +127,7 @@ class Epoch(ABC):
         """If the place is of this same request, and its patterns then matched other datasets, this
         becomes the epoch of those, and so do the run's later epochs."""
         saved, own = place.match, self._origin
-        if own and saved and saved != own.match and saved["request"] == own.match["request"]:
+        if own and saved and saved != own.match and are_of_one_run(saved, own.match):
             self.__dict__ = own.reopen(saved).__dict__ | {"is_in_series": self.is_in_series}
 
     def describe(self) -> str:

@@ -64,21 +64,28 @@ def find_match(fields: Fields, post: Callable[[Fields], Fields]) -> Match:
         found["consumed"] = [source["start"] for source in preview["sources"]]
     if fields.get("after") and not fields.get("repeat") and not fields.get("weights"):
         del found["repeat"]  # It takes the rest of that job.
-    match = _keys_of(fields) | {"fields": found, "digests": digests_in(preview)}
+    match = keys_of(fields) | {"fields": found, "digests": digests_in(preview)}
+    if not has_pattern(fields):
+        match["patterns"] = {}
     return dict(agreed(match["request"], match))
 
 
-def _keys_of(fields: Fields) -> Match:
+def keys_of(fields: Fields) -> Match:
     return {"request": request_key(fields), "run": request_key(fields | {"exclude": None})}
 
 
-def _are_of_one_run(one: Match, other: Match) -> bool:
+def are_of_one_run(one: Match, other: Match) -> bool:
     """A resumed run may exclude more records. Matches of 0.4.0 have only their `request`."""
     return any(key in one and one[key] == other.get(key) for key in ("request", "run"))
 
 
+def is_of_names(match: Match) -> bool:
+    """Whether its run had no pattern."""
+    return match.get("patterns") == {}
+
+
 def require_own(match: Match, *own: Match) -> None:
-    if not any(_are_of_one_run(match, each) for each in own):
+    if not any(are_of_one_run(match, each) for each in own):
         raise ValueError("the match is that of a run with other datasets, amounts or seed")
 
 
@@ -87,5 +94,5 @@ def pinned(fields: Fields, match: Match | None) -> Fields:
     if match is None:
         return fields
     earlier = {"request": request_key(fields, _KEEPING)}  # As 0.3.0 saved it.
-    require_own(match, _keys_of(fields), earlier)
+    require_own(match, keys_of(fields), earlier)
     return {name: fields[name] for name in fields.keys() - _AMOUNTS} | dict(match["fields"])

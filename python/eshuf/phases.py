@@ -69,6 +69,12 @@ class PhasedSeries(Series):
     def _key(self) -> str:
         return request_key(self._request | {"mixture": True})
 
+    def _fits(self, match: Match) -> bool:
+        return bool(match["request"] == self._key)
+
+    def _excludes(self) -> bool:
+        return bool(self._excluded)
+
     def _begin(self, match: Match | None) -> None:
         self._fields = self._request
         if match:

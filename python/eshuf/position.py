@@ -92,7 +92,7 @@ class Position:
     def trains(self) -> bool:
         """As far as the program has shown."""
         has_number = self._place.pass_number is not None or self.batches.epoch.is_in_series
-        return has_number or self.is_saved
+        return has_number or self.is_saved or self.has_bookmark
 
     def go_on_after(self, other: "Position") -> None:
         """This loader makes the next pass over the same epoch."""
@@ -115,7 +115,7 @@ class Position:
         checkpoint could not repeat it."""
         if self.kept_by_trainer:
             self._pass_over_look()
-        place, latest = self.place(), self._latest
+        place, latest, self.is_saved = self.place(), self._latest, True
         if self.kept_by_trainer or latest is None:
             return place
         if latest.is_second:
@@ -132,7 +132,7 @@ class Position:
                 _done.add(self.batches.epoch.root)
         elif latest.given == 1 and not self.open_loops:
             self._needs_number = _SAVED_A_LOOK
-        latest.is_saved = self.is_saved = True
+        latest.is_saved = True
         return place
 
     def load(self, place: Place) -> None:

@@ -8,9 +8,12 @@ from eshuf.errors import NotFoundError, RefusedError
 from eshuf.match import (
     Fields,
     Match,
+    are_of_one_run,
     digests_in,
     find_match,
     has_pattern,
+    is_of_names,
+    keys_of,
     pinned,
     require_same_records,
 )
@@ -39,7 +42,16 @@ class Series:
         self.names: list[str] = fields["datasets"]
         self._ids: dict[str, str] = {}
         self._digests: dict[str, str] = {}
+        # A bookmark also gives its match to a run's next stage, which has other amounts.
+        if match and is_of_names(match) and not self._fits(match):
+            self._digests, match = dict(match["digests"]) if self._excludes() else {}, None
         self._begin(match)
+
+    def _fits(self, match: Match) -> bool:
+        return are_of_one_run(match, keys_of(self._request))
+
+    def _excludes(self) -> bool:
+        return bool(self._request.get("exclude"))
 
     def _begin(self, match: Match | None) -> None:
         self._fields = self._request

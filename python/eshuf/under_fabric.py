@@ -7,15 +7,12 @@ over. The first code of eshuf to run after that is the next loop, over any loade
 from eshuf.callers import is_called_from
 from eshuf.position import Position
 
-_errors: list[str] = []
+_errors: list[tuple[Position, str]] = []
 
 
 def note_error(position: Position, error: Exception) -> None:
-    """A validation that fails is often left on purpose."""
-    if position.trains() and is_called_from(
-        "lightning.fabric.wrappers", "lightning_fabric.wrappers"
-    ):
-        _errors[:] = [repr(error)]
+    if is_called_from("lightning.fabric.wrappers", "lightning_fabric.wrappers"):
+        _errors[:] = [(position, repr(error))]
 
 
 def after_load() -> None:
@@ -23,8 +20,9 @@ def after_load() -> None:
 
 
 def before_loop() -> None:
-    if _errors:
+    """A validation that fails is often left on purpose."""
+    if _errors and (last := _errors.pop())[0].trains():
         raise RuntimeError(
-            f"Fabric's wrapper left out the rest of the last loop after {_errors.pop()}: load a "
+            f"Fabric's wrapper left out the rest of the last loop after {last[1]}: load a "
             "state to go on, or use fabric.to_device in the place of setup_dataloaders"
         )

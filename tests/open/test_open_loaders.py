@@ -90,3 +90,36 @@ def test_a_look_that_only_the_resume_takes_at_its_last_batch_repeats_nothing(dat
     next(iter(loader))
     with contextlib.suppress(RuntimeError), the_bug():
         assert len([*loader]) == 1
+
+
+@open_bug("a loader knows only its own passes, and takes a lower number for a new count")
+def test_a_resume_with_a_new_loader_for_each_pass_repeats_no_pass(cluster, name):
+    pytest.importorskip("torch")
+    from eshuf.torch import EpochDataset, EpochLoader
+
+    def states(saved=None):
+        for epoch in Client(cluster.url, cluster.token).epochs(name, [0], seed=1):
+            for number in range(2):
+                loader = EpochLoader(EpochDataset(epoch, 4, tail="short"))
+                if saved and number == 0:
+                    loader.load_state_dict(saved)
+                loader.set_epoch(number)
+                yield from [loader.state_dict() for _ in loader]
+
+    cluster.run("dataset", "add", name, "-", input=b"x\n" * 12)
+    saved = [*states()][3]
+    with contextlib.suppress(RuntimeError), the_bug():
+        assert len([*states(saved)]) == 2
+
+
+@open_bug("an epoch with other exclusions may be another run's, so it is not removed")
+def test_phases_remove_their_epochs_from_before_a_takedown(cluster, name):
+    cluster.run("dataset", "add", name, "-", input=b"".join(b"%d\n" % x for x in range(100)))
+    options = {"seed": name, "keep_last": 2, "mixture": [{"repeat": [x / 10]} for x in (1, 2, 3)]}
+    for number in range(3):
+        client = Client(cluster.url, cluster.token)
+        next(client.epochs(name, [number], exclude={name: range(number + 1)}, **options))
+    left = [job["epoch"] for job in cluster.json("jobs")["jobs"] if job["seed"] == name]
+    assert {1, 2} <= {*left}
+    with the_bug():
+        assert sorted(left) == [1, 2]

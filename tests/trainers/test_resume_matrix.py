@@ -167,8 +167,8 @@ def test_a_loop_that_fabrics_wrapper_ended_at_an_error_is_reported_by_the_next(e
     with pytest.raises(OSError, match="a bad record"):  # As a validation, which may be left.
         list(lightning.Fabric(**devices()).setup_dataloaders(loader))
     assert len([*loader_of(epochs[1])]) == 3
-    loader.set_epoch(0)
     loop_after_an_error(lightning.Fabric(**devices()).setup_dataloaders(loader))
+    loader.state_dict()
     with pytest.raises(RuntimeError, match="left out the rest of the last loop"):
         next(iter(loader_of(epochs[1])))
 

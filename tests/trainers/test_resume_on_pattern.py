@@ -141,3 +141,18 @@ def test_a_state_brings_back_the_datasets_of_a_mixture(cluster, name, grow, tmp_
         run(framework(tmp_path), Run(cluster, name, mixture=lambda _: {}), first, stop, seen)
         grow()
     assert seen == order()
+
+
+def test_a_resume_with_one_more_takedown_keeps_its_datasets(cluster, name, grow, tmp_path):
+    whole = fit(Run(cluster, name, exclude=[f"{name}-0:3"]), tmp_path)
+    grow()
+    path = next(path for path, done in whole.saved.items() if done == COUNT - 1)
+    seen = fit(Run(cluster, name, exclude=[f"{name}-0:3", f"{name}-0:5"]), None, path).seen
+    assert {x for _, x in seen} == {*range(COUNT)} - {3, 5}
+
+
+@pytest.mark.parametrize("second", [{"repeat": [2]}, {"mixture": [{"repeat": [2]}] * 2}])
+def test_a_next_stage_may_be_given_a_match_without_patterns(cluster, name, grow, second):
+    [first] = client_of(cluster).epochs(f"{name}-0", [0], seed=1, repeat=[0.5])
+    [later] = client_of(cluster).epochs(f"{name}-0", [1], seed=1, match=first.match, **second)
+    assert len(later) == 2 * COUNT
