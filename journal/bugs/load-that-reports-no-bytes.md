@@ -23,3 +23,4 @@ exact, but are a new stored format.
 
 **Limits.** A load that reports nothing is refused at twice the room that is left. One that also lies to the workers is refused at twice
 the disk that honest records of one byte could take. Its last pass then still lasts for two minutes.
+`test_a_load_that_reports_no_bytes_is_stopped_at_the_quota` is expected to fail.

@@ -13,9 +13,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from open_bugs import open_bug, the_bug
 
 import reference
-from harness import PATIENCE_S, Team, write_records
+from harness import PATIENCE_S, Team, wait_until, write_records
 
 RECORDS = [b"record %03d\n" % i for i in range(1000)]  # 11,000 bytes.
 
@@ -376,21 +377,45 @@ def dropping_the_count(cluster, team, on_answer):
             proxy.shutdown()
 
 
+def block_bytes(cluster):
+    total = 0
+    for path in cluster.workers[0].dir.rglob("block-*"):
+        with contextlib.suppress(FileNotFoundError):
+            total += path.stat().st_size
+    return total
+
+
+@open_bug("the workers' bytes are halved, since faults may leave each block twice")
+def test_a_load_that_reports_no_bytes_is_stopped_at_the_quota(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=1)
+    team = Team(cluster, "a", cluster.json("team", "add", "a", "--max-stored", "60MB")["token"])
+    renewals = []
+
+    def on_answer(path, status):
+        if path == "/v1/uploads" and (status == 429 or block_bytes(cluster) > 70_000_000):
+            renewals.append(status)
+
+    with (
+        dropping_the_count(cluster, team, on_answer),
+        team.start("dataset", "add", "d", "-", "--format=fixed:100", stdin=subprocess.PIPE) as load,
+    ):
+        with contextlib.suppress(BrokenPipeError):
+            load.stdin.write(b"x" * 1000 + os.urandom(100_000_000))
+            load.stdin.flush()
+        wait_until(lambda: 429 in renewals or len(renewals) >= 3, "the load has been judged")
+        load.kill()
+    with the_bug():
+        assert 429 in renewals
+
+
 def test_a_load_that_reports_no_bytes_is_still_held_to_the_quota(start_cluster):
     cluster = start_cluster(workers=1, coordinators=1)
     team = Team(cluster, "a", cluster.json("team", "add", "a", "--max-stored", "1MB")["token"])
     renewals = []
 
     def on_answer(path, status):
-        if path == "/v1/uploads" and (status == 429 or held() > 2_000_000):
+        if path == "/v1/uploads" and (status == 429 or block_bytes(cluster) > 2_000_000):
             renewals.append(status)
-
-    def held():
-        total = 0
-        for path in cluster.workers[0].dir.rglob("block-*"):
-            with contextlib.suppress(FileNotFoundError):
-                total += path.stat().st_size
-        return total
 
     with (
         dropping_the_count(cluster, team, on_answer),
