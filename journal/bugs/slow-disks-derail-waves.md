@@ -53,4 +53,4 @@ takeover wait longer when most workers are slow, and the check of stored data re
 - With links that are all 100 times slower, three machines still take one another for late, and write 14 to 81% more. Eight of 32 MB do so in
   half of the seeds. Those jobs end within twice the links' time. `OpenBug.ThreeMachinesWithEquallySlowLinksDoTheirWorkOnce` is expected to fail.
 - With simulated disks of under 100 kB/s, the exchange ended but the commit did not, since the disks' own tests and the storing of documents
-  timed out. That was not tried again after the fourth cause was fixed.
+  timed out. Since the fourth cause was fixed, one of three such jobs commits.

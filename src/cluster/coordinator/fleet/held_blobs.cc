@@ -1,5 +1,6 @@
 #include "cluster/coordinator/fleet/held_blobs.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "runtime/base/task_group.h"
@@ -39,8 +40,12 @@ Task<> TestDiskOf(Fleet fleet, WorkerId id) {
 
 }  // namespace
 
-Task<> ThrowOnceMissed(Host& host, const Member& member) {
-  while (MayAnswer(member)) co_await host.Sleep(kPauseBeforeRetry);
+Task<> ThrowOnceMissed(Fleet fleet, const Member& member) {
+  // A worker that seems to stall may be dead, and one that has had notice cannot wait for it.
+  const auto leaves = [](const auto& one) { return one.second.duty == Duty::kLeaves; };
+  while (member.live || (member.stalls && std::ranges::none_of(fleet.roster.members(), leaves))) {
+    co_await fleet.host.Sleep(kPauseBeforeRetry);
+  }
   throw Error(ErrorKind::kUnavailable, "{} has fallen silent", member.name());
 }
 
@@ -49,7 +54,7 @@ Task<pb::HeldBlobs> ListBlobsOn(Fleet fleet, const Member& member, pb::ListBlobs
   pb::HeldBlobs held;
   co_await Race(fleet.host,
                 ReceivePages(fleet.rpc, member.peer(), std::move(request), patience, held),
-                ThrowOnceMissed(fleet.host, member));
+                ThrowOnceMissed(fleet, member));
   co_return held;
 }
 

@@ -14,7 +14,7 @@ inline bool MayAnswer(const Member& member) { return member.live || member.stall
 
 // To race with a question. Machines that fail together are not missed at the same moment, and the
 // first has the others asked.
-Task<> ThrowOnceMissed(Host& host, const Member& member);
+Task<> ThrowOnceMissed(Fleet fleet, const Member& member);
 
 // Throws kUnavailable if the worker is missed, or takes longer than `patience` for one page.
 Task<pb::HeldBlobs> ListBlobsOn(Fleet fleet, const Member& member, pb::ListBlobs request,

@@ -20,12 +20,11 @@ Task<> Call(Fleet fleet, const Member& worker) {
   const auto is_in_doubt = [&] {
     return worker.doubted && worker.heartbeat.incarnation() == incarnation;
   };
-  const auto patience = [&] { return kUnreachableAfter + roster.slack(); };
   const pb::KeepJob nothing;
   for (const Instant began = fleet.host.Now(); is_in_doubt();) {
-    const auto answer = co_await Try(fleet.rpc.Ask(worker.peer(), nothing, patience()));
+    const auto answer = co_await Try(fleet.rpc.Ask(worker.peer(), nothing, kUnreachableAfter));
     const bool reached = !answer.Is(ErrorKind::kUnavailable);
-    if (is_in_doubt() && (reached || fleet.host.Now() - began >= patience())) {
+    if (is_in_doubt() && (reached || fleet.host.Now() - began >= kUnreachableAfter)) {
       roster.NoteReached(worker.id(), reached);
     }
     if (reached) co_return;

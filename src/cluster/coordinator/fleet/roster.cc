@@ -90,8 +90,10 @@ void Roster::Note(const pb::Heartbeat& heartbeat, Member& member) {
   member.heartbeat.set_machine(std::move(*earlier.mutable_machine()));
   member.heartbeat.set_rack(std::move(*earlier.mutable_rack()));
   member.site = Site::Of(heartbeat);
-  if (earlier.incarnation() == heartbeat.incarnation()) {
-    member.recent_stalls.NoteEnded((member.silent_ticks * kReviewInterval) - kUsualGapMax, now);
+  // After a longer silence it was away, and not short of cores.
+  const double stall = Seconds((member.silent_ticks * kReviewInterval) - kUsualGapMax);
+  if (earlier.incarnation() == heartbeat.incarnation() && stall < Score::kMax) {
+    member.stall_seconds.RaiseTo(stall, now);
   }
   member.heard = now;
   member.silent_ticks = 0;
@@ -151,7 +153,8 @@ Observed Roster::Observe(const Member& member) const {
       !member.heartbeat.folder_is_new() && draining_names_.contains(member.FirstName());
   return {.machine = member.machine(),
           .silence = member.silent_ticks * kReviewInterval,
-          .stall = member.recent_stalls.At(host_->Now()),
+          .stall = std::chrono::floor<std::chrono::milliseconds>(
+              1s * member.stall_seconds.At(host_->Now())),
           .ousted = member.ousted,
           .was_overdue = member.late == Late::kSigns && member.silent_ticks > 0,
           .left_unanswered = member.mute_since.has_value(),

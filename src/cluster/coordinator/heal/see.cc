@@ -49,9 +49,8 @@ Task<Stock> Stock::Take(Fleet fleet) {
 Task<> Stock::Ask(Fleet fleet, const Member& worker) {
   for (pb::TakeStock request;;) {
     pb::StockPage page;
-    const Result<> answer =
-        co_await Try(Race(fleet.host, AskForPage(fleet.rpc, worker, request, page),
-                          ThrowOnceMissed(fleet.host, worker)));
+    const Result<> answer = co_await Try(Race(
+        fleet.host, AskForPage(fleet.rpc, worker, request, page), ThrowOnceMissed(fleet, worker)));
     if (!answer.ok()) {
       fleet.roster.Doubt(worker.id());
       co_return unanswered_.push_back(worker.id());
