@@ -6,6 +6,7 @@ import weakref
 from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any, TypeVar
 
+from eshuf.batches import Batches
 from eshuf.match import Match
 from eshuf.place import Place
 from eshuf.position import Position
@@ -51,10 +52,7 @@ class Bookmark:
         """Makes this the loader that trains, and returns it. It gets a loaded state, which must be
         of its epoch."""
         batches, latest = loader.dataset.batches, self._place()
-        if not batches.epoch.is_in_series:
-            is_next = latest.epoch is not None and not batches.has(latest)
-            has_same_number = batches.epoch.number == (latest.epoch if is_next else self.epoch)
-            self._counts_passes |= has_same_number == is_next
+        self._note_epoch(batches, latest)
         loader._position.has_bookmark = True
         if saved := self._waiting():
             if self._loader is not None:
@@ -69,6 +67,16 @@ class Bookmark:
         self._loader, self._loops = loader, loader._position.loops
         return loader
 
+    def _note_epoch(self, batches: Batches, latest: Place) -> None:
+        if batches.epoch.is_in_series:
+            self._counts_passes = False
+        elif latest.epoch is None or batches.has(latest):
+            self._counts_passes |= batches.epoch.number != self.epoch
+        elif batches.epoch.number == latest.epoch:
+            self._counts_passes = True
+        elif latest.first_pass != latest.pass_number:  # Each folder has several passes.
+            self._counts_passes = False
+
     def state_dict(self) -> dict[str, str]:
         """One text, since torch.distributed.checkpoint loads only the keys that it expects."""
         if any(each.open_loops and _progress(each) != then for each, then in self._left.items()):
@@ -82,7 +90,7 @@ class Bookmark:
 
     def load_state_dict(self, state: Mapping[str, str]) -> None:
         self._saved = saved = json.loads(state["bookmark"])
-        self._counts_passes = saved.get("counts_passes", False)
+        self._counts_passes = saved.get("counts_passes", "pass" in saved)  # As 0.4.0 did.
         if self._loader is not None:
             position = self._loader._position
             position.end_loops()

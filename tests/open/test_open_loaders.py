@@ -123,3 +123,14 @@ def test_phases_remove_their_epochs_from_before_a_takedown(cluster, name):
     assert {1, 2} <= {*left}
     with the_bug():
         assert sorted(left) == [1, 2]
+
+
+@open_bug("until a second folder comes, the run may be counting passes over this one")
+def test_a_bookmark_names_a_first_folder_whose_epoch_is_not_0(dataset, eshuf, tmp_path):
+    from eshuf.torch import Bookmark, EpochDataset, EpochLoader
+
+    eshuf.run("shuffle", tmp_path / "in.txt", "-o", tmp_path / "one", "--seed=1", "--epoch=1")
+    loader = EpochLoader(EpochDataset(open_folder(tmp_path / "one"), 1, tail="drop"))
+    (bookmark := Bookmark()).follow(loader).set_epoch(2)
+    with the_bug():
+        assert bookmark.epoch == 1

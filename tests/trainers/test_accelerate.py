@@ -1,6 +1,7 @@
 """Under Accelerate, a Bookmark keeps the place of the loader that trains, and of no other."""
 
 import itertools
+import json
 
 import pytest
 from training import (
@@ -263,6 +264,23 @@ def test_a_bookmark_counts_the_passes_over_one_folder(epochs, folder):
     loaded.load_state_dict(saved.state_dict())
     passes, loader = range(loaded.epoch, 3), loader_of(epochs[folder])
     assert sum(loader.set_epoch(number) or take(loaded.follow(loader)) for number in passes) == 4
+
+
+def test_a_bookmark_counts_the_epochs_of_folders_that_are_numbered_from_one(epochs):
+    bookmark = Bookmark()
+    for number in range(2, 6):
+        (loader := bookmark.follow(loader_of(epochs[number // 2]))).set_epoch(number)
+        take(loader)
+    assert bookmark.epoch == 2
+
+
+def test_a_bookmark_of_0_4_0_goes_on_counting_passes(epochs):
+    old = {"manifest": epochs[0].digest, "consumed": SIZE, "pass": 0, "epoch": 0}
+    (bookmark := Bookmark()).load_state_dict({"bookmark": json.dumps(old)})
+    for number in range(2):
+        (loader := bookmark.follow(loader_of(epochs[0]))).set_epoch(number)
+        assert take(loader) == 2 + number
+    assert bookmark.epoch == 1
 
 
 def go_back_as_a_rank(epochs, to):
