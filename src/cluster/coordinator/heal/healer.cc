@@ -160,6 +160,13 @@ void BeginReread(Healer& healer, Finding& finding, Sight sight) {
       AtPriority(healer.coordinator.host, Priority::kBackground, Reread(healer, std::move(sight))));
 }
 
+Urgency UsualUrgency(const Sight& sight, Lane lane) {
+  if (sight.holding.kind == Holding::kEpoch) {
+    return lane == Lane::kSmall ? Urgency::kSmallEpoch : Urgency::kLargeEpoch;
+  }
+  return sight.inventory.cached ? Urgency::kLeavingCache : Urgency::kDataset;
+}
+
 Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
   Host& host = healer.coordinator.host;
   const std::function<bool()> fleet_has_changed = healer.WatchFleet();
@@ -191,11 +198,8 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
   if (holding.kind != Holding::kUpload && !sight.inventory.pointers.empty()) {
     finding.revision = sight.inventory.pointers.front().revision;
   }
-  Urgency urgency = sight.inventory.cached ? Urgency::kLeavingCache : Urgency::kDataset;
-  if (holding.kind == Holding::kEpoch) {
-    urgency = finding.listed.lane == Lane::kSmall ? Urgency::kSmallEpoch : Urgency::kLargeEpoch;
-    healer.copier.RaiseBytesLost(plan.left.bytes_lost);
-  }
+  const Urgency urgency = UsualUrgency(sight, finding.listed.lane);
+  if (holding.kind == Holding::kEpoch) healer.copier.RaiseBytesLost(plan.left.bytes_lost);
   // However often the workers change, no more than half of the time goes into seeing.
   const Instant earliest_end = host.Now() + (host.Now() - finding.begun);
   Rivals rivals{
