@@ -115,7 +115,10 @@ class Mender {
   [[nodiscard]] bool has_work() const { return !bundles_.empty(); }
   [[nodiscard]] bool round_is_full() const { return blobs_changed_ >= kBlobsInARound; }
   [[nodiscard]] uint64_t copies_made() const { return copies_made_; }
-  [[nodiscard]] bool only_spares() const { return only_spares_; }  // No listed copy was lost.
+  [[nodiscard]] std::string_view event() const {
+    if (copies_made_ == 0) return "holders_listed";
+    return only_spares_ ? "spares_made" : "repaired";
+  }
 
  private:
   // Blobs that list the same holders, and are on the same workers.
@@ -190,7 +193,7 @@ class Mender {
   std::deque<Bundle> bundles_;
   uint64_t blobs_changed_ = 0;
   uint64_t copies_made_ = 0;
-  bool only_spares_ = sight_->holding.kind == Holding::kEpoch;
+  bool only_spares_ = sight_->holding.kind == Holding::kEpoch;  // No listed copy was lost.
 };
 
 }  // namespace
@@ -233,9 +236,8 @@ Task<Mended> Mend(CoordinatorContext& coordinator, Copier& copier, const Sight& 
       PublishHolders(coordinator, sight.holding, std::move(changes), sight.inventory.pointers),
       UntilADrainWaits(coordinator.fleet, sight, rivals, gave_way));
   if (gave_way) co_return Mended{.put_off = UrgencyOf(0, urgency)};
-  const std::string_view event = mender.only_spares() ? "spares_made" : "repaired";
-  coordinator.host.Log(mender.copies_made() == 0 ? "holders_listed" : event, "{}: {} new copies",
-                       IdText(sight.holding.owner), mender.copies_made());
+  coordinator.host.Log(mender.event(), "{}: {} new copies", IdText(sight.holding.owner),
+                       mender.copies_made());
   mended.changed = true;
   mended.only_listed = mender.copies_made() == 0;
   co_return mended;
