@@ -16,3 +16,7 @@ back. A driver checks at its start, and its commit is conditional on the records
 token now fails its jobs, unless `--keep-made` is given.
 
 **Left as it was.** The expiry of a token and the removal of a dataset are no withdrawals, and let submitted jobs finish.
+
+**A second tester (a model) broke this fix.** With 500 queued jobs of 100 shared datasets, a withdrawal made 50,000 reads and failed; a review now
+remembers the datasets. Three things are open. A job that two tokens submitted fails with the first. A removed dataset cannot be unshared. And an unfinished job
+fails at the upgrade if 0.4.0 had replaced its token with `--keep-made`. `tests/open/test_open_access.py` shows the first two.

@@ -144,3 +144,23 @@ def test_a_job_from_a_backup_does_not_run_on_a_share_that_has_ended(start_cluste
     cluster.run("restore", tmp_path / "backup")
     refusal = other.fail("wait", job)
     assert "unshared" in refusal or "no job" in refusal
+
+
+def test_no_dataset_is_confirmed_as_removed_until_a_worker_knows(start_cluster, tmp_path):
+    cluster, team, _ = start(start_cluster, tmp_path, 1)
+    kill(cluster.workers)
+    assert team.request("DELETE", "/v1/datasets/text").status == 503
+
+
+def test_an_epoch_that_expires_does_not_end_the_wait_of_a_restore(start_cluster, tmp_path):
+    cluster, team, _ = start(start_cluster, tmp_path, 1)
+    job = team.json("submit", "text", "--seed=2", "--expire-after=8s", "--wait")["job"]
+    cluster.run("backup", tmp_path / "backup")
+    grow(cluster, 2)
+    cluster.run("drain", "worker-0")
+    cluster.workers[0].kill()
+    wait_until(lambda: team.request("GET", f"/v1/jobs/{job}").status == 404, "it has expired")
+    cluster.run("team", "revoke", "a", team.token)
+    lose_metadata_while_off(cluster, cluster.workers[1:])
+    assert_restore_waits_for(cluster, cluster.workers[1:], tmp_path / "backup")
+    assert team.request("GET", "/v1/jobs").status == 401

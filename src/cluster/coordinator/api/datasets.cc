@@ -91,8 +91,8 @@ Task<nlohmann::json> DescribeHolders(Catalog& catalog, const Principal& caller, 
 }
 
 Task<> ConfirmRemoval(CoordinatorContext& coordinator, OwnerId dataset) {
-  co_await RecordDespiteSilence(coordinator,
-                                co_await RemovalMarks(coordinator.catalog.meta, dataset));
+  co_await RecordDespiteSilence(
+      coordinator, co_await RemovalMarks(coordinator.catalog.meta, dataset), Ending::kRemoval);
 }
 
 Task<HttpResponse> Remove(CoordinatorContext& coordinator, const ApiCall& call) {

@@ -77,7 +77,8 @@ Task<HttpResponse> List(CoordinatorContext& coordinator, const ApiCall& call) {
 
 Task<> ConfirmDrain(CoordinatorContext& coordinator, Presence& presence, std::string worker) {
   co_await presence.HaveAllLook();
-  co_await RecordDespiteSilence(coordinator, co_await DrainMarks(coordinator.catalog.meta, worker));
+  co_await RecordDespiteSilence(coordinator, co_await DrainMarks(coordinator.catalog.meta, worker),
+                                Ending::kWayOut);
 }
 
 Task<HttpResponse> SetDraining(CoordinatorContext& coordinator, Presence& presence,

@@ -20,7 +20,10 @@ std::set<OwnerId> BorrowedDatasets(const pb::JobRecord& job) {
 }
 
 Task<std::vector<MetaTransaction::Condition>> RequireRights(MetaStore& meta,
-                                                            const pb::JobRecord& job) {
+                                                            const pb::JobRecord& job,
+                                                            DatasetsSeen* seen) {
+  DatasetsSeen own;
+  if (seen == nullptr) seen = &own;
   std::vector<MetaTransaction::Condition> unchanged;
   if (job.team() == kAdminTeam) co_return unchanged;
   std::vector<MetaEntry> tokens;  // A token's id is the beginning of its hash.
@@ -37,7 +40,8 @@ Task<std::vector<MetaTransaction::Condition>> RequireRights(MetaStore& meta,
   }
   for (const OwnerId id : BorrowedDatasets(job)) {
     const std::string key = keys::Of(keys::kDatasets, id);
-    const auto dataset = co_await ReadRecord<pb::DatasetRecord>(meta, key);
+    if (!seen->contains(id)) seen->emplace(id, co_await ReadRecord<pb::DatasetRecord>(meta, key));
+    const auto& dataset = seen->at(id);
     // A removal ends the shares, but leaves the dataset to the jobs that it has.
     if (!dataset || dataset->record.state() == pb::DatasetRecord::REMOVED) continue;
     if (std::ranges::count(dataset->record.shared_with(), job.team()) == 0) {

@@ -1,10 +1,13 @@
 // The token and the shares that a job was submitted with. It needs them until it has committed.
 #pragma once
 
+#include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
 #include "cluster/coordinator/catalog/catalog.pb.h"
+#include "cluster/coordinator/catalog/records.h"
 #include "cluster/coordinator/meta/meta_store.h"
 #include "cluster/protocol/ids.h"
 #include "runtime/base/task.h"
@@ -14,9 +17,13 @@ namespace eshuf {
 // Those of the job's datasets that belong to other teams.
 std::set<OwnerId> BorrowedDatasets(const pb::JobRecord& job);
 
+// What has been read for earlier jobs of one review.
+using DatasetsSeen = std::map<OwnerId, std::optional<Stored<pb::DatasetRecord>>>;
+
 // Throws kDenied if the job's token has been revoked, or a dataset unshared with its team. A
 // transaction with the conditions that it returns fails if that happens later.
 Task<std::vector<MetaTransaction::Condition>> RequireRights(MetaStore& meta,
-                                                            const pb::JobRecord& job);
+                                                            const pb::JobRecord& job,
+                                                            DatasetsSeen* seen = nullptr);
 
 }  // namespace eshuf

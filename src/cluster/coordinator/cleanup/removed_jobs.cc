@@ -151,13 +151,14 @@ Task<> RecordEnd(CoordinatorContext& coordinator, JobId job) {
 }  // namespace
 
 Task<> TellOfRemoval(CoordinatorContext& coordinator, JobId job) {
+  co_await RequireNoRestore(coordinator.catalog.meta);
   const std::set hashes{HashOfEnd(job)};
   const bool recorded = (co_await Try(RecordEnd(coordinator, job))).ok();
   if (!recorded) {
     co_await coordinator.catalog.teams.MarkRevoked({hashes.begin(), hashes.end()});
-    co_await EntrustToCoordinators(coordinator, hashes);
+    co_await EntrustToCoordinators(coordinator, hashes, Ending::kWayOut);
   } else if (co_await coordinator.catalog.meta.Get(keys::Of(keys::kTokens, HashOfEnd(job)))) {
-    co_await RecordDespiteSilence(coordinator, hashes);
+    co_await RecordDespiteSilence(coordinator, hashes, Ending::kRemoval);
   }
 }
 

@@ -135,9 +135,10 @@ Task<> ExchangeRevocations(CoordinatorContext& coordinator) {
     throw Error(lasts.error().kind(), "the access has ended, but {}", lasts.error().what());
 }
 
-Task<> RecordDespiteSilence(CoordinatorContext& coordinator, std::set<std::string> hashes) {
+Task<> RecordDespiteSilence(CoordinatorContext& coordinator, std::set<std::string> hashes,
+                            Ending ending) {
   if ((co_await Try(ExchangeRevocations(coordinator))).ok()) co_return;
-  co_await EntrustToCoordinators(coordinator, std::move(hashes));
+  co_await EntrustToCoordinators(coordinator, std::move(hashes), ending);
 }
 
 Task<> GatherRevocations(CoordinatorContext& coordinator, const FormerCluster& former) {

@@ -16,7 +16,8 @@ Task<> ExchangeRevocations(CoordinatorContext& coordinator);
 
 // For a removal or a drain, which may be the way out of the loss of most machines. If those cannot
 // record these revocations, the coordinators do.
-Task<> RecordDespiteSilence(CoordinatorContext& coordinator, std::set<std::string> hashes);
+Task<> RecordDespiteSilence(CoordinatorContext& coordinator, std::set<std::string> hashes,
+                            Ending ending);
 
 // As ExchangeRevocations, however long it takes. Afterwards the catalog's TokenTable has all that
 // the workers know. Throws as HearWitnesses does.

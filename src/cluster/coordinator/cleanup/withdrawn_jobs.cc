@@ -36,7 +36,7 @@ class Review {
 
  private:
   Task<> Check(const pb::JobRecord& job) {
-    co_await RequireRights(coordinator_->catalog.meta, job);
+    co_await RequireRights(coordinator_->catalog.meta, job, &datasets_);
     if (job.team() == kAdminTeam && BorrowedDatasets(job).empty()) co_return;
     const Semaphore::Permit turn = co_await checking_roots_.Acquire();
     for (const pb::JobRecord::Input& input : job.datasets()) {
@@ -63,6 +63,7 @@ class Review {
 
   CoordinatorContext* coordinator_;
   Instant documents_due_;
+  DatasetsSeen datasets_;
   Semaphore checking_roots_{1};
   std::map<OwnerId, Result<>> roots_;  // By dataset.
 };

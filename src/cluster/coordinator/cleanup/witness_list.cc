@@ -156,6 +156,19 @@ bool OthersCouldConfirm(const pb::Witnesses& list, const MachineOfWorker& heard)
   }
 }
 
+void RequireMostOfList(const pb::Witnesses& list, const MachineOfWorker& heard,
+                       const MachineOfWorker& staying, FormerCluster former) {
+  if (!OthersCouldConfirm(list, heard)) return;
+  const pb::Register& listed = list.present();
+  former.workers = listed;
+  if (!former.recounted) former.machines = ClusterOf(listed).machines;
+  MachineOfWorker counted = staying;
+  for (const auto& [id, machine] : Listed(listed)) {
+    if (heard.contains(id)) counted[id] = machine;
+  }
+  RequireMostMachines(counted, former);
+}
+
 }  // namespace
 
 Task<bool> IsInUse(MetaStore& meta) {
@@ -188,6 +201,7 @@ Task<> RequireWitnesses(CoordinatorContext& coordinator, std::set<WorkerId> reco
   // Metadata that was lost must not replace the lists that its restore needs.
   if (!AreSame(last, present) && !co_await IsInUse(meta)) last = present;
   if (!AreSame(last, present)) {
+    co_await RequireNoRestore(meta);  // It still needs the earlier lists.
     std::vector<Keeper> keepers = co_await LiveKeepers(coordinator);
     std::erase_if(keepers, [&](const Keeper& keeper) {
       return !keeper.is_coordinator() && !recorded.contains(keeper.worker());
@@ -204,7 +218,8 @@ Task<> RequireWitnesses(CoordinatorContext& coordinator, std::set<WorkerId> reco
   }
 }
 
-Task<> EntrustToCoordinators(CoordinatorContext& coordinator, std::set<std::string> hashes) {
+Task<> EntrustToCoordinators(CoordinatorContext& coordinator, std::set<std::string> hashes,
+                             Ending ending) {
   MetaStore& meta = coordinator.catalog.meta;
   if (!co_await IsInUse(meta)) {
     throw Error(ErrorKind::kUnavailable, "too few machines answer to record that for a restore");
@@ -216,8 +231,15 @@ Task<> EntrustToCoordinators(CoordinatorContext& coordinator, std::set<std::stri
   pb::Witnesses list = co_await Change<pb::Witnesses>(meta, keys::kWitnesses, add);
   *list.mutable_present() = co_await Present(coordinator.fleet.roster);
   std::vector<Keeper> keepers = co_await LiveKeepers(coordinator);
-  std::erase_if(keepers, std::not_fn(&Keeper::is_coordinator));
   co_await AskAll(coordinator, keepers, &list);
+  const auto is_witness = [](const Keeper& one) { return !one.is_coordinator() && one.answer; };
+  if (ending == Ending::kRemoval && !list.present().workers().empty() &&
+      std::ranges::none_of(keepers, is_witness)) {
+    throw Error(ErrorKind::kUnavailable,
+                "it is removed, but a restore could bring it back until a worker has recorded "
+                "that, and none answers");
+  }
+  std::erase_if(keepers, std::not_fn(&Keeper::is_coordinator));
   const size_t all = keepers.size();
   if (2 * std::erase_if(keepers, [](const Keeper& keeper) { return !keeper.answer; }) > all) {
     throw Error(ErrorKind::kUnavailable,
@@ -271,17 +293,7 @@ Task<std::set<std::string>> HearWitnesses(CoordinatorContext& coordinator,
   }
   RequireMostMachines(heard, backup);
   if (former.provisional) co_return hashes;
-  for (const auto& [bytes, list] : lists) {
-    if (!OthersCouldConfirm(list, heard)) continue;
-    const pb::Register& listed = list.present();
-    former.workers = listed;
-    if (!former.recounted) former.machines = ClusterOf(listed).machines;
-    MachineOfWorker counted = staying;
-    for (const auto& [id, machine] : Listed(listed)) {
-      if (heard.contains(id)) counted[id] = machine;
-    }
-    RequireMostMachines(counted, former);
-  }
+  for (const auto& [bytes, list] : lists) RequireMostOfList(list, heard, staying, former);
   co_return hashes;
 }
 

@@ -29,7 +29,8 @@ Task<> RequireWitnesses(CoordinatorContext& coordinator, std::set<WorkerId> reco
 
 // Adds the revocations to the list on the disks. Throws kUnavailable unless most coordinators have
 // recorded that.
-Task<> EntrustToCoordinators(CoordinatorContext& coordinator, std::set<std::string> hashes);
+Task<> EntrustToCoordinators(CoordinatorContext& coordinator, std::set<std::string> hashes,
+                             Ending ending);
 
 // The revocations in the list, and how to take out those that RequireWitnesses has confirmed.
 Task<std::set<std::string>> ReadEntrusted(MetaStore& meta);
