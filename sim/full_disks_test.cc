@@ -3,11 +3,14 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <memory>
 #include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
 
+#include "cluster/client/load/upload.h"
 #include "sim/beds.h"
+#include "sim/record_source.h"
 #include "sim/script.h"
 #include "sim/simulation.h"
 #include "sim/strikes.h"
@@ -92,6 +95,27 @@ TEST(FullDisks, OneBlockIsRepeatedBeyondTheSizeOfADisk) {
     return scenario;
   };
   EXPECT_EQ(ExpectAllToCommit(2, "job_gives_way", make_scenario), 0);
+}
+
+Task<> RepeatUnequalBlocks(Cluster& /*cluster*/, ApiClient& api) {
+  for (const uint32_t part : {0, 1}) {
+    const DatasetPlan plan =
+        part == 0 ? DatasetPlan{.records = 30, .record_bytes_max = 2000}
+                  : DatasetPlan{.records = 300, .record_bytes_max = 4, .blocks = 300};
+    const Records records(plan);
+    const std::unique_ptr<BatchSource> source = MakeSource(records, plan, 0);
+    AddOptions options{.dataset = "data", .part = part, .parts = 2};
+    co_await AddFromSource(api, std::move(options), *source);
+  }
+  const nlohmann::json request{{"datasets", {"data"}}, {"seed", "1"}, {"repeat", {700}}};
+  const std::string job = (co_await api.Post("/v1/jobs", request)).at("job");
+  co_await api.host().Sleep(30s);
+  EXPECT_EQ((co_await api.Get("/v1/jobs/" + job)).at("state"), "committed");
+}
+
+TEST(FullDisks, OneLargeBlockAmongManySmallOnesIsRepeatedBeyondTheSizeOfADisk) {
+  const ClusterPlan plan = JobsOnDisks(1, 0, std::vector<uint64_t>(8, 16'000'000)).cluster;
+  EXPECT_EQ(Play(1, plan, RepeatUnequalBlocks).violation, "");
 }
 
 // Each epoch, sequel and rebuilt segment is compared with the definition of the order.

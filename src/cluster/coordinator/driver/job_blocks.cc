@@ -1,7 +1,6 @@
 #include "cluster/coordinator/driver/job_blocks.h"
 
 #include <algorithm>
-#include <numeric>
 #include <utility>
 
 #include "cluster/coordinator/fleet/seek_each.h"
@@ -19,6 +18,9 @@ namespace {
 // memory.
 constexpr uint64_t kSlotAppearancesMin = 16;
 
+// A block in place may be a thousand files to open. This is a tenth of the smallest disk.
+constexpr double kInPlaceSlotBytes = 32e6;
+
 }  // namespace
 
 Task<JobBlocks> JobBlocks::Of(Host& host,
@@ -27,7 +29,7 @@ Task<JobBlocks> JobBlocks::Of(Host& host,
   CHECK(datasets.size() <= UINT16_MAX);
   JobBlocks blocks(std::move(datasets), std::move(mix));
   blocks.excluded_ = ExcludedOf(blocks.mix_, long_lists);
-  blocks.ShareOutAppearances(cells);
+  blocks.SizeCells(cells);
   const HomePlaces places = co_await blocks.FindHomes(host);
   for (uint32_t dataset = 0; dataset < blocks.datasets_.size(); ++dataset) {
     co_await blocks.AddDataset(host, dataset, places);
@@ -41,42 +43,46 @@ Task<JobBlocks> JobBlocks::Of(Host& host,
   co_return blocks;
 }
 
-// A slot may be as large as a cell. The sizes are decoded ones, since recoding changes the others.
-void JobBlocks::ShareOutAppearances(uint32_t cells) {
-  std::vector<double> bytes;
-  bytes.reserve(datasets_.size());
-  for (const auto& dataset : datasets_) {
-    bytes.push_back(MeanAppearances(mix_, NetRepeatOf(mix_, bytes.size())) *
-                    static_cast<double>(dataset->decoded_digest().bytes));
-  }
-  const double cell_bytes = std::accumulate(bytes.begin(), bytes.end(), 1.0) / cells;
+// Recoding changes these sizes, but a job then gives way and drops all its runs.
+void JobBlocks::SizeCells(uint32_t cells) {
   for (size_t dataset = 0; dataset < datasets_.size(); ++dataset) {
-    const auto cells_filled = static_cast<uint64_t>(bytes[dataset] / cell_bytes);
-    const uint64_t slots = 1 + (cells_filled / std::max<uint64_t>(datasets_[dataset]->size(), 1));
-    slot_appearances_.push_back(
-        std::max(DivideUp(AppearancesMax(RepeatOf(mix_, dataset)), slots), kSlotAppearancesMin));
+    cell_bytes_ += MeanAppearances(mix_, NetRepeatOf(mix_, dataset)) *
+                   static_cast<double>(datasets_[dataset]->stored_digest().bytes) / cells;
   }
 }
 
-uint64_t JobBlocks::SlotsForEachBlock(uint32_t dataset) const {
+// A slot may be as large as a cell.
+uint64_t JobBlocks::AppearancesInASlot(uint32_t dataset, uint32_t index) const {
+  const uint64_t appearances = AppearancesMax(RepeatOf(mix_, dataset));
+  if (appearances <= kSlotAppearancesMin) return kSlotAppearancesMin;
+  const BlockFigures block = datasets_[dataset]->facts(index);
+  const double bytes =
+      MeanAppearances(mix_, NetRepeatOf(mix_, dataset)) * static_cast<double>(block.stored.bytes);
+  const double most = block.in_place ? std::max(cell_bytes_, kInPlaceSlotBytes) : cell_bytes_;
+  return std::max(DivideUp(appearances, 1 + static_cast<uint64_t>(bytes / most)),
+                  kSlotAppearancesMin);
+}
+
+uint64_t JobBlocks::SlotsOfBlock(uint32_t dataset, uint32_t index) const {
   const uint64_t appearances = std::max<uint64_t>(AppearancesMax(RepeatOf(mix_, dataset)), 1);
-  return DivideUp(appearances, slot_appearances_[dataset]);
+  return DivideUp(appearances, AppearancesInASlot(dataset, index));
 }
 
 uint32_t JobBlocks::FirstOfItsBlock(uint32_t slot) const {
   const uint32_t source = dataset(slot);
-  const uint64_t numbers = slot_appearances_[source] * datasets_[source]->stored_digest().records;
+  const uint64_t numbers =
+      AppearancesInASlot(source, index(slot)) * datasets_[source]->stored_digest().records;
   return slot -
          ((slots_[slot].first_number - first_numbers_[source]) / std::max<uint64_t>(numbers, 1));
 }
 
 uint64_t JobBlocks::AppearancesBefore(uint32_t slot) const {
-  return (slot - FirstOfItsBlock(slot)) * slot_appearances_[dataset(slot)];
+  return (slot - FirstOfItsBlock(slot)) * AppearancesInASlot(dataset(slot), index(slot));
 }
 
-uint64_t JobBlocks::RepeatAfter(uint32_t dataset, uint64_t appearances) const {
+uint64_t JobBlocks::RepeatAfter(uint32_t dataset, uint32_t index, uint64_t appearances) const {
   return std::min(RepeatOf(mix_, dataset) - (appearances * kBillion),
-                  slot_appearances_[dataset] * kBillion);
+                  AppearancesInASlot(dataset, index) * kBillion);
 }
 
 uint64_t JobBlocks::first_number(uint32_t slot) const {
@@ -88,9 +94,10 @@ uint64_t JobBlocks::first_number(uint32_t slot) const {
 Task<JobBlocks::HomePlaces> JobBlocks::FindHomes(Host& host) {
   boost::unordered_flat_map<uint64_t, uint32_t> counts;
   for (uint32_t place = 0; const auto& dataset : datasets_) {
-    const uint64_t each = SlotsForEachBlock(place++);
+    const uint32_t source = place++;
     co_await OffloadInSteps(host, dataset->size(), [&](size_t begin, size_t end) {
-      for (size_t index = begin; index < end; ++index) counts[dataset->home(index)] += each;
+      for (size_t index = begin; index < end; ++index)
+        counts[dataset->home(index)] += SlotsOfBlock(source, index);
     });
   }
   HomePlaces places;
@@ -113,15 +120,15 @@ Task<> JobBlocks::AddDataset(Host& host, uint32_t dataset, const HomePlaces& pla
   const auto estimate = [](uint64_t bytes) {
     return static_cast<uint32_t>(std::clamp<uint64_t>(bytes, 1, UINT32_MAX));
   };
+  slot_counts_.push_back(0);
   format_bytes_.push_back(blocks.rest().format().ByteSizeLong());
   uint64_t number = first_numbers_.back();
   const Digest& digest = blocks.stored_digest();
-  const uint64_t slots_each = SlotsForEachBlock(dataset);
   const auto slot_of = [&](uint32_t index, const BlockFigures& block, uint64_t before) {
-    const uint64_t own_repeat = RepeatAfter(dataset, before);
-    const double times = slots_each == 1 ? appearances
-                                         : appearances * static_cast<double>(own_repeat) /
-                                               static_cast<double>(repeat);
+    const uint64_t own_repeat = RepeatAfter(dataset, index, before);
+    const double times = own_repeat == repeat ? appearances
+                                              : appearances * static_cast<double>(own_repeat) /
+                                                    static_cast<double>(repeat);
     const uint64_t records = block.stored.records;
     const uint64_t partition_bytes = block.in_place
                                          ? PartitionBytesFor(blocks.item(index))
@@ -138,8 +145,8 @@ Task<> JobBlocks::AddDataset(Host& host, uint32_t dataset, const HomePlaces& pla
     for (size_t index = begin; index < end; ++index) {
       const BlockPlace place = blocks.place(index);
       const BlockFigures block = blocks.facts(index);
-      for (uint64_t part = 0; part < slots_each; ++part) {
-        AddSlot(slot_of(index, block, part * slot_appearances_[dataset]), place.holders,
+      for (uint64_t part = 0; part < SlotsOfBlock(dataset, index); ++part) {
+        AddSlot(slot_of(index, block, part * AppearancesInASlot(dataset, index)), place.holders,
                 homes_[places.at(place.home)]);
       }
       number += block.stored.records;
@@ -154,6 +161,7 @@ Task<> JobBlocks::AddDataset(Host& host, uint32_t dataset, const HomePlaces& pla
 
 void JobBlocks::AddSlot(const Slot& slot, const Holders& holders, Home& home) {
   slots_[home.slots.end++] = slot;
+  ++slot_counts_[slot.dataset];
   bytes_ += slot.bytes;
   partition_bytes_ += slot.partition_bytes;
   sizes_.partition_bytes_max = std::max<uint64_t>(sizes_.partition_bytes_max, slot.partition_bytes);
@@ -190,8 +198,7 @@ void JobBlocks::AskForWitnesses() {
   if (mix_.sources().empty()) return;
   for (size_t dataset = 0; dataset < datasets_.size(); ++dataset) {
     witnessed_[dataset] = !IsTakenWhole(mix_, dataset);
-    if (witnessed_[dataset])
-      reports_missing_ += datasets_[dataset]->size() * SlotsForEachBlock(dataset);
+    if (witnessed_[dataset]) reports_missing_ += slot_counts_[dataset];
   }
 }
 
@@ -241,7 +248,7 @@ void JobBlocks::DescribeMixed(uint32_t slot, pb::BlockSource& source) const {
   const uint32_t dataset = slots_[slot].dataset;
   pb::MixedBlock& mixed = *source.mutable_mixed();
   const uint64_t before = AppearancesBefore(slot);
-  mixed.set_repeat(RepeatAfter(dataset, before));
+  mixed.set_repeat(RepeatAfter(dataset, index(slot), before));
   mixed.set_source_records(mix_.sources(static_cast<int>(dataset)).records());
   mixed.set_first_index(first_number(slot) - first_numbers_[dataset]);
   if (HasStarts(mix_))

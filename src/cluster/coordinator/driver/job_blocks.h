@@ -114,10 +114,11 @@ class JobBlocks {
   JobBlocks(std::vector<std::shared_ptr<const PackedDataset>> datasets, pb::Mixture mix)
       : datasets_(std::move(datasets)), mix_(std::move(mix)), witnessed_(datasets_.size()) {}
 
-  void ShareOutAppearances(uint32_t cells);
-  [[nodiscard]] uint64_t SlotsForEachBlock(uint32_t dataset) const;
+  void SizeCells(uint32_t cells);
+  [[nodiscard]] uint64_t AppearancesInASlot(uint32_t dataset, uint32_t index) const;  // At most.
+  [[nodiscard]] uint64_t SlotsOfBlock(uint32_t dataset, uint32_t index) const;
   [[nodiscard]] uint64_t AppearancesBefore(uint32_t slot) const;  // In the block's earlier slots.
-  [[nodiscard]] uint64_t RepeatAfter(uint32_t dataset, uint64_t appearances) const;  // Of a slot.
+  [[nodiscard]] uint64_t RepeatAfter(uint32_t dataset, uint32_t index, uint64_t appearances) const;
   Task<HomePlaces> FindHomes(Host& host);
   Task<> AddDataset(Host& host, uint32_t dataset, const HomePlaces& places);
   void AddSlot(const Slot& slot, const Holders& holders, Home& home);
@@ -126,8 +127,9 @@ class JobBlocks {
   void DescribeMixed(uint32_t slot, pb::BlockSource& source) const;
 
   std::vector<std::shared_ptr<const PackedDataset>> datasets_;
-  std::vector<uint64_t> format_bytes_;      // By dataset.
-  std::vector<uint64_t> slot_appearances_;  // By dataset: the most that one slot has.
+  std::vector<uint64_t> format_bytes_;  // By dataset.
+  std::vector<uint32_t> slot_counts_;   // By dataset.
+  double cell_bytes_ = 1;
   std::vector<Slot> slots_;
   std::vector<Home> homes_;
   pb::Mixture mix_;
