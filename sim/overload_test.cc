@@ -165,8 +165,8 @@ TEST(Overload, NoNoticeWaitsForADeadWorkerThatSeemsToStall) {
 
 Task<> CutOnDisksThatSeek(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 12'000'000, 30);
-  for (Server* worker : cluster.Workers()) worker->disk.microseconds_per_call = 20'000;
-  const nlohmann::json request{{"datasets", {"data"}}, {"seed", "1"}, {"shards", 4000}};
+  for (Server* worker : cluster.Workers()) worker->disk.microseconds_per_call = 150'000;
+  const nlohmann::json request{{"datasets", {"data"}}, {"seed", "1"}, {"shards", 400}};
   const std::string job = (co_await api.Post("/v1/jobs", request)).at("job");
   std::string state;
   for (int second = 0; second < 600 && state != "committed"; ++second) {
