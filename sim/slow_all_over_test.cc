@@ -69,6 +69,27 @@ TEST(OpenBug, ThreeMachinesWithEquallySlowLinksDoTheirWorkOnce) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(setbacks, 0), "setbacks");
 }
 
+Task<> HangAllThenOne(Cluster& cluster) {
+  co_await cluster.client.Sleep(500ms);
+  for (Server* worker : cluster.Workers()) ++worker->disk.hangs;
+  co_await cluster.client.Sleep(40s);
+  for (Server* worker : cluster.Workers()) --worker->disk.hangs;
+  ++cluster.Workers().front()->disk.hangs;
+}
+
+Task<> ShuffleThroughAHang(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 24'000'000, 120);
+  TaskGroup fault(cluster.client);
+  fault.Spawn(HangAllThenOne(cluster));
+  EXPECT_LT(co_await TimeJob(api, "data", "1", false), 40 + 70);
+}
+
+TEST(SlowAtFirst, ADiskThatStaysHungIsNotExcusedByAHangOfAll) {
+  ClusterPlan plan = BedNamed("deep").cluster;
+  plan.machines = 6;
+  EXPECT_EQ(Play(1, plan, ShuffleThroughAHang).violation, "");
+}
+
 class SlowAllOver : public testing::TestWithParam<Trial> {};
 
 TEST_P(SlowAllOver, AJobEndsInTimeAndDoesItsWorkOnce) { EXPECT_EQ(SetbacksOf(GetParam(), 1), 0); }

@@ -34,10 +34,11 @@ takeover wait longer when most workers are slow, and the check of stored data re
 
 | fault | before | after |
 |---|---|---|
-| killed | 76.9, 82.4 | 77.2, 83.5 |
-| slow link | 73.3, 95.1 | 74.8, 82.8 |
-| slow disk | 74.1, 94.0 | 77.9, 95.7 |
-| slow cores | 82.6, 94.8 | 84.1, 95.3 |
+| killed | 76.9, 82.4 | 78.3, 84.4 |
+| link at two thirds | 73.7, 77.4 | 77.6, 82.8 |
+| slow link | 73.3, 95.1 | 75.3, 83.3 |
+| slow disk | 74.1, 94.0 | 76.8, 99.6 |
+| slow cores | 82.6, 94.8 | 84.6, 101.0 |
 
 **What failed.**
 
@@ -47,6 +48,8 @@ takeover wait longer when most workers are slow, and the check of stored data re
   silent for moments, each of which began the measuring anew, so it was never found late: 270 s in place of 73. A silence that is shorter than the
   slack no longer does that.
 - Slack that grew with all of a job's time, waits included, slowed its way round a machine with broken links, where many are blamed in turn.
+- A second tester (a model) froze all disks for 30 s, and left one frozen. The job took the hang for its pace, and waited 139 s more in place of 32.
+  A disk that stays stuck for 10 s while most are sound now gets none of the job's slack.
 
 **Still open.**
 

@@ -48,6 +48,8 @@ constexpr Duration kHiccupMax = 15s;
 // Equal workers that share disks and cores with other work differ by about as much.
 constexpr int kSlackForEachStandstill = 2;
 
+constexpr Duration kStuckPatience = 10s;
+
 // Stragglers are few. If more machines are found late, it is the job's patience that is wrong.
 uint32_t StragglersMax(uint32_t machines) { return std::min(machines / 2, 2 + (machines / 10)); }
 
@@ -162,11 +164,19 @@ ObservedByJob& Lateness::Observation(WorkerId worker) {
 }
 
 Crew::Verdicts Lateness::Verdicts() {
+  const Instant now = fleet_.host.Now();
+  std::erase_if(stuck_since_,
+                [this](const auto& one) { return !fleet_.roster.Find(one.first)->stuck(); });
   const Duration patience = Patience();
   const Duration waited = std::min(fleet_.host.Now() - judged_, kStatusWait);
   Crew::Verdicts late;
   for (auto& [worker, observed] : std::exchange(observed_, {})) {
     observed.patience = patience;
+    // Slowness all over does not explain a disk that goes on hanging after most have recovered.
+    if (fleet_.roster.Find(worker)->stuck() &&
+        now - stuck_since_.try_emplace(worker, now).first->second > kStuckPatience) {
+      observed.patience -= crew_->slack() - fleet_.roster.slack();
+    }
     const Late with = ConditionOf(*fleet_.roster.Find(worker), observed).late;
     if (with != Late::kNothing) late[worker] = with;
     if (!observed.result_is_late()) continue;

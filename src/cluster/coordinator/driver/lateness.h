@@ -60,6 +60,7 @@ class Lateness {
   uint32_t waves_open_;
   bool has_stand_ins_ = false;
   WavePaces paces_;
+  std::map<WorkerId, Instant> stuck_since_;
   Standstills standstills_;
   Standstills stores_;                     // Of parts, also if the pulls go on meanwhile.
   std::set<std::string> machines_blamed_;  // Although they were heard.
