@@ -52,6 +52,28 @@ TEST(AilingWorkers, ALoadCountsNoCopyOnADiskThatIsKnownToBeDead) {
   PlaySeeds({}, LoadBesideADeadDisk);
 }
 
+// The list of the blocks is the last thing that a load stores.
+Task<> KillBeforeTheSeal(Cluster& cluster) {
+  while (PlacesOf(cluster, "/block-list").empty()) co_await cluster.client.Sleep(10us);
+  FakeDisk& disk = cluster.machines[0].workers.front().disk;
+  ++disk.write_bans;
+  ++disk.read_failures;
+}
+
+Task<> LoadOntoADiskThatThenDies(Cluster& cluster, ApiClient& api) {
+  TaskGroup fault(cluster.client);
+  fault.Spawn(KillBeforeTheSeal(cluster));
+  co_await AddDataset(api, "data", 100'000, 20);
+  EXPECT_EQ(fault.running(), 0);
+  for (const auto& [path, machines] : PlacesOf(cluster, kBlocks)) {
+    EXPECT_GE(machines.size() - machines.count(0), 3);
+  }
+}
+
+TEST(AilingWorkers, ALoadCountsNoCopyOnADiskThatHasJustDied) {
+  PlaySeeds({}, LoadOntoADiskThatThenDies);
+}
+
 // Two machines go down, and the first one's worker comes back under the second one's name. By
 // default its machine then has the second one's name too.
 Task<> ReuseAName(bool restart, bool of_the_machine, Cluster& cluster, ApiClient& api) {
