@@ -34,4 +34,4 @@ emptied coordinators are enough for that.
 written until it ends. A removal that no worker had heard was lost with the coordinators' folders, so a dataset's removal now needs one worker. The same for jobs was
 taken back, since the simulator removes queued jobs while no worker runs: it must first tell those from committed ones. A drain or the
 end of a job that no worker heard is still lost so, and `--machines` still gives up the one worker that knew. That flag may also register a drained
-machine in place of one that is off.
+machine in place of one that is off (`test_a_recounted_restore_lists_the_machine_that_is_only_off`).

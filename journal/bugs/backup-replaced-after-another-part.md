@@ -1,0 +1,11 @@
+# A backup is replaced although only it lists a confirmed dataset
+
+**Found by** an independent tester (a model).
+
+**How it showed.** An older backup with half of a load was restored, and the other part was loaded with other records. `backup` then replaced the newer file, which had the first dataset.
+
+**Cause.** Backups are compared by the ids and states of datasets, and not by their contents.
+
+**Fix.** None has been tried yet. Comparing fingerprints should do.
+
+**Test.** `test_a_backup_replaces_none_with_other_records` is expected to fail.

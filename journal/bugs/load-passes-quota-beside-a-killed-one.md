@@ -1,0 +1,11 @@
+# A load passes the quota beside a higher part that was killed
+
+**Found by** an independent tester (a model).
+
+**How it showed.** With a quota of 62 MB, part 1 was killed after 59 MB. Part 0, of 60 MB, was then confirmed.
+
+**Cause.** A load's check leaves out higher parts and later uploads, so that two loads never refuse each other. It expects those to be refused at their next renewal, which a killed one never makes.
+
+**Fix.** None has been tried yet.
+
+**Test.** `test_no_load_passes_the_quota_beside_a_killed_one` is expected to fail.
