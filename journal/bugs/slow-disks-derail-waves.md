@@ -50,6 +50,8 @@ takeover wait longer when most workers are slow, and the check of stored data re
 - Slack that grew with all of a job's time, waits included, slowed its way round a machine with broken links, where many are blamed in turn.
 - A second tester (a model) froze all disks for 30 s, and left one frozen. The job took the hang for its pace, and waited 139 s more in place of 32.
   A disk that stays stuck for 10 s while most are sound now gets none of the job's slack.
+- The takeover's longer wait also held up a job that had given way, which has nothing to take over. `JobsEnd.TwoShortOutagesDoNotAddUp` showed that,
+  and such a job no longer asks the workers.
 
 **Still open.**
 

@@ -349,7 +349,8 @@ Task<ShuffleSpec> SpecOf(CoordinatorContext& coordinator, Record job, JobStart s
                    .fits_shard_names = job.fits_shard_names(),
                    .cells = job.cells(),
                    .attempt = job.attempts(),
-                   .resumed = job.attempts() > 1,
+                   // An attempt that gave way has left nothing of use.
+                   .resumed = job.attempts() > 1 + job.gave_way(),
                    .crowded = start.crowded};
   if (job.state() == Record::COMMITTED && IsWorthCounting(spec.mix)) spec.records = job.records();
   spec.long_lists = co_await GetLists(coordinator.host, coordinator.catalog.meta, job);
