@@ -128,15 +128,15 @@ def test_most_machines_serve_a_restore_after_the_coordinators_disks(start_cluste
 
 @open_bug("the count is filled with the backup's first absent machines, by chance", strict=False)
 def test_a_recounted_restore_lists_the_machine_that_is_only_off(start_cluster, tmp_path):
-    cluster = start_cluster(workers=7, coordinators=1)
+    cluster = start_cluster(workers=10, coordinators=1)
     add_team(cluster, "a")
     cluster.run("backup", tmp_path / "backup")
-    cluster.run("drain", "worker-0", "worker-1", "--wait")
-    absent = [*cluster.workers[:2], cluster.workers[6]]
+    cluster.run("drain", "worker-0", "worker-1", "worker-2", "--wait")
+    absent = [*cluster.workers[:3], *cluster.workers[7:]]
     lose_metadata_while_off(cluster, absent)
-    cluster.run("restore", tmp_path / "backup", "--machines=5")
+    cluster.run("restore", tmp_path / "backup", "--machines=7")
     names = [worker["name"] for worker in cluster.json("workers")["workers"]]
     for worker in absent:
         worker.resume()
     with the_bug():
-        assert "worker-6" in names
+        assert {"worker-7", "worker-8", "worker-9"} <= set(names)
