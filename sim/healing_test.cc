@@ -169,7 +169,6 @@ Task<> TakeOverFromAnEarlierRelease(Cluster& cluster, ApiClient& api) {
   for (Server& coordinator : cluster.coordinators) coordinator.Resume(false);
   co_await cluster.client.Sleep(20s);
   EXPECT_FALSE((co_await Try(AddDataset(api, "data", 1000, 1))).ok());
-  co_await cluster.client.Sleep(10s);  // The workers delete what that load has left.
   const nlohmann::json workers = (co_await api.Get("/v1/workers")).at("workers");
   const std::string absent = workers.back().at("name");
   EXPECT_EQ(workers.size(), 4);
