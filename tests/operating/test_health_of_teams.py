@@ -25,6 +25,7 @@ def test_only_the_team_that_had_a_cache_is_told_that_its_source_is_gone(start_cl
     wait_until(lambda: is_told(first), "the team is told, since its epoch needs the file")
 
     first.run("rm", own)
+    cluster.run("team", "set", "first", "--no-roots")  # Or the other team's epoch would keep it.
     cluster.run("team", "rm", "first")
     assert is_told(cluster)
     assert not is_told(add("first"))

@@ -4,7 +4,7 @@ import gzip
 import random
 import re
 
-from test_last_copy import empty
+from last_copies import empty
 
 from harness import Team, wait_until
 
