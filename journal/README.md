@@ -150,7 +150,8 @@ To understand the design, read the first entry of each group, in this order.
 | [fault-testing](fault-testing.md) | Clients are recorded under faults, and the record is checked against the promises. |
 | [promises-checked](promises-checked.md) | Each promise of 0.4.0 and its check. Overlapping faults under 32 teams showed four bugs, and no loss. |
 | [changed-tests-checked](changed-tests-checked.md) | Which changes made tests weaker, and their repair. |
-| [cost-of-correctness](cost-of-correctness.md) | Checking whole files, and the other fixes after 0.4.0, cost no time that could be measured. |
+| [cost-of-correctness](cost-of-correctness.md) | Checking whole files, and the other first fixes after 0.4.0, cost no time that could be measured. |
+| [fixes-tested-after-040](fixes-tested-after-040.md) | What testers made of those fixes, and the leads that remain. |
 | [bed-runs](bed-runs.md) | The runs on real machines behind the performance page. |
 | [deep-bed](deep-bed.md) | On 60 real machines one pass takes little more than half as long as two. Lost packets stalled the waves until more of them were open. |
 | [baseline](baseline.md), [against-the-first-release](against-the-first-release.md), [earlier-figures](earlier-figures.md) | Figures of earlier versions. |
