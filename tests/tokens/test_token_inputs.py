@@ -73,15 +73,11 @@ def test_the_bytes_of_eos_across_two_tokens_end_nothing(route):
 
 
 @pytest.mark.parametrize("dtype", ["uint16", "uint32"])
-def test_llmcs_files_begin_documents_with_eos_and_end_anywhere(route, dtype):
+def test_llmcs_files_lose_what_follows_their_last_eos_on_request(route, dtype):
     width, name = np.dtype(dtype).itemsize, f"tokens:{dtype}:{EOS}"
     stream = np.roll(np.frombuffer(b"".join(documents(25_000, dtype=dtype)), dtype), 1)
     pieces = np.split(stream, [len(stream) - 50_001])
     files = {f"{n}.bin": llmc(piece.tobytes(), width) for n, piece in enumerate(pieces)}
-    message = route.refusal(files, f"--format={name}")
-    assert "the last document has no end" in message
-    assert f"--format {name}:drop-remainder" in message
-
     cuts = [np.split(piece, np.flatnonzero(piece == EOS) + 1) for piece in pieces]
     expected = [record.tobytes() for cut in cuts for record in cut[:-1]]
     assert route.shard(files, f"--format={name}:drop-remainder") == in_order(expected)

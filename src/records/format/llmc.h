@@ -17,8 +17,8 @@ struct LlmcHeader {
   static std::optional<LlmcHeader> Parse(std::string_view head) {
     if (head.size() < 3 * sizeof(uint32_t)) return std::nullopt;
     const auto field = [&](size_t index) { return LoadAs<uint32_t>(&head[4 * index]); };
-    if (field(0) == 20240520 && field(1) == 1) return LlmcHeader{field(2), 2};  // GPT-2's tokens.
-    if (field(0) == 20240801 && field(1) == 7) return LlmcHeader{field(2), 4};  // Llama 3's.
+    if (field(0) == 20240520 && field(1) == 1) return LlmcHeader{field(2), 2, 50256};   // GPT-2.
+    if (field(0) == 20240801 && field(1) == 7) return LlmcHeader{field(2), 4, 128000};  // Llama 3.
     return std::nullopt;
   }
 
@@ -29,6 +29,7 @@ struct LlmcHeader {
 
   uint64_t tokens = 0;
   uint64_t usual_token_bytes = 0;
+  uint32_t first_id = 0;  // Of each document.
 };
 
 }  // namespace eshuf

@@ -60,8 +60,10 @@ class Cutter {
     return Preamble{};
   }
 
-  // The file lacks its last LF, and the one that it was given ends at this offset.
-  void NoteGivenLf(uint64_t end) { given_lf_end_ = end; }
+  // After Cut has left the end of a binary file pending: what would make that a record, if it may.
+  [[nodiscard]] virtual std::string_view MissingEnd() const { return ""; }
+  // The file lacks its last LF or EOS, and the one that it was given ends at this offset.
+  void NoteGivenEnd(uint64_t end) { given_end_ = end; }
 
   // Refuses a file whose first records put the guess in doubt. `below` may end anywhere.
   virtual void CheckGuess(std::string_view /*header*/, std::string_view /*below*/) const {}
@@ -94,13 +96,13 @@ class Cutter {
   }
 
   [[nodiscard]] bool reads_input() const { return reads_input_; }
-  [[nodiscard]] uint64_t given_lf_end() const { return given_lf_end_; }
+  [[nodiscard]] uint64_t given_end() const { return given_end_; }
   Skipped& mutable_skipped() { return skipped_; }
 
  private:
   std::string path_;
   bool accepted_;
-  uint64_t given_lf_end_ = Window::kNoStop;
+  uint64_t given_end_ = Window::kNoStop;
   Skipped skipped_;
   bool reads_input_ = false;
   bool guessed_ = false;

@@ -85,6 +85,7 @@ class TokensCutter final : public Cutter {
   TokensCutter(const pb::InputFile& file, Tokens tokens)
       : Cutter(file),
         tokens_(tokens),
+        shard_(file.shard()),
         hint_(fmt::format(". Check TYPE and EOS in --format {}", tokens.Name())) {}
 
   std::optional<Preamble> ReadPreamble(std::string_view head, bool at_end) override {
@@ -117,10 +118,21 @@ class TokensCutter final : public Cutter {
       window.TakeRecord(end);
     }
     const bool unended = window.at_end() && window.wants_record() && !window.pending().empty();
-    if (unended && reads_input()) EndFile(window);
+    if (!unended) return;
+    if (reads_input()) return EndFile(window);
+    lacks_eos_ = !shard_ && window.pending().size() % tokens_.bytes == 0;  // As it was once taken.
+  }
+
+  [[nodiscard]] std::string_view MissingEnd() const override {
+    return lacks_eos_ ? tokens_.EosBytes() : "";
+  }
+
+  void CheckWholeFile(const std::function<std::string_view()>& next_bytes) const override {
+    if (lacks_eos_) RequireEosFirst(LlmcHeader::Parse(next_bytes()));
   }
 
   void CheckLength(uint64_t file_bytes) const override {
+    if (file_bytes == given_end()) file_bytes -= tokens_.bytes;
     const uint64_t bytes = file_bytes - header_bytes_;
     if (llmc_ && llmc_->tokens > 0 && llmc_->TokenBytes(bytes) != tokens_.bytes) {
       RefuseType("llm.c", llmc_->TokenBytes(bytes));
@@ -197,9 +209,18 @@ class TokensCutter final : public Cutter {
   [[nodiscard]] std::string WayOn() const {
     if (doubts_type_) return "";
     return fmt::format(
-        ". Only if both are right and the files end within documents, as llm.c's do, leave those "
+        ". Only if both are right and the files end within documents, leave those "
         "tokens out with --format {}{}",
         tokens_.Name(), kDropRemainder);
+  }
+
+  // Only then is the last document whole without an EOS.
+  void RequireEosFirst(const std::optional<LlmcHeader>& header) const {
+    if (header && header->first_id == tokens_.eos) return;
+    Refuse(rest_.offset,
+           "the last document has no end: {} tokens follow the last EOS, and the last of them is "
+           "{}{}{}",
+           rest_.tokens, rest_.last_id, hint_, WayOn());
   }
 
   void EndFile(Window& window) {
@@ -212,16 +233,17 @@ class TokensCutter final : public Cutter {
              rest.size() / tokens_.bytes, tokens_.eos, last, hint_);
     }
     if (!tokens_.drop_remainder) {
-      Refuse(window.offset(),
-             "the last document has no end: {} tokens follow the last EOS, and the last of them is "
-             "{}{}{}",
-             rest.size() / tokens_.bytes, last, hint_, WayOn());
+      lacks_eos_ = true;
+      rest_ = {.offset = window.offset(), .tokens = rest.size() / tokens_.bytes, .last_id = last};
+      if (from_start_) RequireEosFirst(llmc_);
+      return;
     }
     mutable_skipped().remainder_bytes += rest.size();
     window.Drop(rest.size());
   }
 
   Tokens tokens_;
+  bool shard_;
   std::string hint_;
   bool doubts_type_ = false;
   bool from_start_ = false;
@@ -229,6 +251,12 @@ class TokensCutter final : public Cutter {
   uint64_t header_bytes_ = 0;
   std::optional<LlmcHeader> llmc_;
   std::optional<uint64_t> npy_tokens_;
+  bool lacks_eos_ = false;
+  struct {
+    uint64_t offset = 0;
+    uint64_t tokens = 0;
+    uint32_t last_id = 0;
+  } rest_;  // What follows the last EOS.
 };
 
 class TokensFormat final : public RecordFormat {

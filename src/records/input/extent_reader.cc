@@ -90,7 +90,7 @@ std::string ExtentReader::ReadFileStart() {
     if (window_->pending().starts_with(kByteOrderMark)) window_->Drop(kByteOrderMark.size());
   }
   while (true) {
-    EndLastLine();
+    EndLastRecord();
     if (auto preamble = cutter_->ReadPreamble(window_->pending(), window_->at_end())) {
       preamble_bytes_ = preamble->bytes;
       window_->Drop(preamble->bytes);
@@ -161,7 +161,7 @@ void ExtentReader::CutRecords() {
       done_ = !window_->full();
       return;
     }
-    if (EndLastLine()) continue;
+    if (EndLastRecord()) continue;
     if (window_->at_end()) {
       throw Refusal(extent_.file().path(), window_->open_offset(),
                     "the file is cut short: it ends {} bytes into a record{}", undecided,
@@ -218,15 +218,16 @@ bool ExtentReader::ReadMore() {
   return true;
 }
 
-// True if an LF was added.
-bool ExtentReader::EndLastLine() {
-  if (!window_->at_end() || !record_format_->is_text()) return false;
-  if (window_->pending().empty() || window_->pending().ends_with('\n')) return false;
+// True if an LF or an EOS was added.
+bool ExtentReader::EndLastRecord() {
+  if (!window_->at_end() || window_->pending().empty()) return false;
+  const std::string_view end = record_format_->is_text() ? "\n" : cutter_->MissingEnd();
+  if (window_->pending().ends_with(end)) return false;
   const std::span<char> room = window_->MakeRoom();
-  if (room.empty()) return false;  // Only where a file read again is not what it was.
-  room[0] = '\n';
-  window_->Filled(1, true);
-  cutter_->NoteGivenLf(window_->offset() + window_->pending().size());
+  if (room.size() < end.size()) return false;  // Only where a file read again is not what it was.
+  std::ranges::copy(end, room.begin());
+  window_->Filled(end.size(), true);
+  cutter_->NoteGivenEnd(window_->offset() + window_->pending().size());
   return true;
 }
 

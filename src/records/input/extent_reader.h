@@ -61,7 +61,7 @@ class ExtentReader {
   void SkipTo(uint64_t offset);
   void SkipRecord();
   bool ReadMore();
-  bool EndLastLine();
+  bool EndLastRecord();
   void CheckUnchanged();
   void CheckSize(size_t record_bytes, uint64_t offset) const;
 

@@ -255,7 +255,7 @@ class CsvCutter final : public SiftingCutter {
              "this row goes on with the header, so a file without a last line end was joined to "
              "the next here. Give the files one by one, or put an LF before that header");
     }
-    if (text.offset + end != given_lf_end()) {
+    if (text.offset + end != given_end()) {
       if (widths_.wants_rows()) widths_.Add(widths_.Unseen(row, text.offset + begin));
     } else if (widths_.IsStump(row)) {
       Refuse(text.offset + begin, "{}", kStump);

@@ -112,7 +112,7 @@ class LinesCutter final : public Cutter {
 
   // Only the file's first rows count, so that the readers of all parts decide alike.
   void CheckLastRow(std::string_view text, uint64_t offset) {
-    const bool unended = !text.empty() && offset + text.size() == given_lf_end();
+    const bool unended = !text.empty() && offset + text.size() == given_end();
     const size_t last = text.rfind('\n', text.size() - (unended ? 2 : 1)) + 1;
     if (from_start_) widths_.AddLines(widths_.Unseen(text.substr(0, last), offset));
     if (unended) last_row_ = {.offset = offset + last, .text = std::string(text.substr(last))};
@@ -154,7 +154,7 @@ class LinesCutter final : public Cutter {
   [[nodiscard]] size_t ToleratedEnds(std::string_view sample) const {
     if (!sample.ends_with('\n')) return 0;
     sample.remove_suffix(1);
-    return given_lf_end() <= kSampleBytes && EndsWithForeignLineEnd(sample) ? 0 : kStrayEnds;
+    return given_end() <= kSampleBytes && EndsWithForeignLineEnd(sample) ? 0 : kStrayEnds;
   }
 
   std::string extension_;
