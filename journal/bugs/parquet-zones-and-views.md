@@ -1,11 +1,14 @@
-# Time zones are joined, and list views become lists
+# Time zones were joined, and list views became lists
 
 **Found by** an independent tester (a model).
 
 **How it showed.** Files of two time zones were joined under the first one, so the instants were right but local dates changed. `list_view` became `list`.
 
-**Cause.** A field's meaning leaves out the zone, and the shards' schema knows no views.
+**Cause.** A field's meaning left out the zone, and the shards' schema knew no views.
 
-**Fix.** None yet. Meanings are stored in datasets' headers, so a longer one must still join with those of stored datasets.
+**Fix.** A field has its zone beside its meaning, and two zones do not join. A longer meaning was the first idea, but stored datasets and recipes hold meanings, and would have stopped
+fitting their own files. An empty zone goes with any other, so a dataset of 0.4.0 joins as before, and so do files under `:unchecked` or a recipe. The schema keeps both kinds of view.
 
-**Test.** Two tests in `tests/parquet/test_parquet_rewritten.py` are expected to fail.
+**Test.** `tests/parquet/test_parquet_rewritten.py`.
+
+**Cost.** A run that joins zones needs `:unchecked`. A coordinator has no Arrow, so it cannot learn the zone of a dataset that 0.4.0 loaded.

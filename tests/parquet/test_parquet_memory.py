@@ -4,7 +4,6 @@ import random
 import re
 
 import pytest
-from open_bugs import open_bug, the_bug
 from tables import SEED, needs_arrow, pa, pq, read, shards_in, shuffled, write
 
 pytestmark = needs_arrow
@@ -53,18 +52,36 @@ def test_a_large_categorical_is_not_copied(eshuf, tmp_path):
     assert peak_of_shuffle(eshuf, write(tmp_path / "a.parquet", {"prompt": prompts})) <= 250e6
 
 
-@open_bug("row groups are cut by their encoded size, in which nulls take next to nothing")
 def test_lists_that_are_padded_with_nulls_stay_within_the_memory(eshuf, tmp_path):
     table = pa.table({"word_ids": [[*range(12), *[None] * 4084]] * 500})
     peak = peak_of_shuffle(eshuf, write_often(tmp_path / "a.parquet", table, 40))
-    with the_bug():
-        assert peak <= 250e6
+    assert peak <= 250e6
+    (shard,) = shards_in(tmp_path / "out")
+    groups = pq.ParquetFile(shard)
+    assert groups.metadata.num_rows == 40 * len(table)
+    assert groups.read_row_group(1)[:500] == table
 
 
-@open_bug("row groups are cut by their encoded size, in which nulls take next to nothing")
 def test_a_row_group_of_null_structs_is_small_enough_to_read_ahead(shuffle, tmp_path):
     signals = pa.nulls(100_000, pa.struct({f"f{n}": pa.float64() for n in range(50)}))
     table = pa.table({"id": range(len(signals)), "signals": signals})
     (shard,) = shuffle(write_often(tmp_path / "a.parquet", table, 3))
-    with the_bug():  # A reader holds five, within 400 MB.
-        assert pq.ParquetFile(shard).read_row_group(0).nbytes <= 80e6
+    assert pq.ParquetFile(shard).read_row_group(0).nbytes <= 80e6  # A reader holds five in 400 MB.
+    assert read([shard]) == shuffled(pa.concat_tables([table] * 3))
+
+
+def test_rows_with_many_nulls_have_the_same_bytes_by_every_route(cluster, name, tmp_path):
+    table = pa.table(
+        {"ids": [[n, *[None] * 3000] for n in range(5000)], "text": ["a" * 4000] * 5000}
+    )
+    source = write(tmp_path / "a.parquet", table)
+    flags = ["--seed", SEED, "--shards=1"]
+    for threads in 1, 4:
+        cluster.run(
+            "shuffle", source, "-o", tmp_path / f"out{threads}", *flags, "--threads", threads
+        )
+    cluster.run("dataset", "add", name, source)
+    cluster.run("get", cluster.shuffle(name, *flags), "-o", tmp_path / "out")
+    for folder in tmp_path.glob("out*"):
+        cluster.run("verify", folder)
+    assert len({shard.read_bytes() for shard in tmp_path.glob("out*/*.parquet")}) == 1

@@ -31,18 +31,49 @@ def test_a_holdout_by_content_outlasts_another_writer(eshuf, tmp_path, option):
         assert held[0] == held[1]
 
 
-@open_bug("a field's meaning leaves out its time zone")
-def test_times_of_different_zones_are_not_joined(eshuf, tmp_path):
-    for number, zone in enumerate(["Asia/Tokyo", "America/New_York"]):
-        write(tmp_path / f"in/{number}.parquet", {"at": pa.array([0], pa.timestamp("ms", zone))})
-    result = eshuf.attempt("shuffle", tmp_path / "in", "-o", tmp_path / "out")
-    with the_bug():
-        assert "column `at`" in result.stderr
+def times(zone, nested=False):
+    kind = pa.timestamp("ms", zone)
+    return {"at": pa.array([[0]], pa.list_(kind)) if nested else pa.array([0], kind)}
 
 
-@open_bug("a list view is written as a plain list")
-def test_a_list_view_keeps_its_type(shuffle, tmp_path):
-    source = write(tmp_path / "a.parquet", {"x": pa.array([[1]], pa.list_view(pa.int32()))})
+@pytest.mark.parametrize("nested", [False, True])
+@pytest.mark.parametrize("other", ["America/New_York", "UTC"])
+def test_times_of_different_zones_are_joined_only_on_request(
+    refusal, shuffle, tmp_path, other, nested
+):
+    first = write(tmp_path / "in/0.parquet", times("Asia/Tokyo", nested))
+    write(tmp_path / "in/1.parquet", times(other, nested))
+    assert f"has the time zone {other}, not Asia/Tokyo" in refusal(first.parent)
+    (shard,) = shuffle(first.parent, "--format=parquet:unchecked")
+    assert pq.read_schema(shard).types == pq.read_schema(first).types
+
+
+def test_utc_has_many_names(shuffle, tmp_path):
+    for number, zone in enumerate(["+00:00", "UTC", "Etc/UTC"]):
+        write(tmp_path / f"in/{number}.parquet", times(zone))
+    write(tmp_path / "in/3.parquet", times("UTC"), store_schema=False)
+    assert len(read(shuffle(tmp_path / "in"))) == 4
+
+
+def test_a_job_joins_no_datasets_of_different_zones(cluster, name, tmp_path):
+    for number, zone in enumerate(["Asia/Tokyo", "UTC"]):
+        source = write(tmp_path / f"{number}.parquet", times(zone))
+        cluster.run("dataset", "add", f"{name}-{number}", source)
+    assert "column `at` has the time zone" in cluster.fail("submit", f"{name}-*", "--seed=1")
+
+
+def test_a_recipe_joins_the_zones_that_its_epoch_joined(cluster, name, tmp_path):
+    for number, zone in enumerate(["Asia/Tokyo", "UTC"]):
+        write(tmp_path / f"in/{number}.parquet", times(zone))
+    cluster.run("dataset", "add", name, tmp_path / "in", "--format=parquet:unchecked")
+    recipe = tmp_path / "recipe.json"
+    recipe.write_bytes(cluster.attempt("recipe", cluster.shuffle(name, "--seed=1")).stdout)
+    cluster.run("shuffle", "--recipe", recipe, tmp_path / "in", "-o", tmp_path / "out")
+    assert len(read(shards_in(tmp_path / "out"))) == 2
+
+
+@pytest.mark.parametrize("view", ["list_view", "large_list_view"])
+def test_a_list_view_keeps_its_type(shuffle, tmp_path, view):
+    source = write(tmp_path / "a.parquet", {"x": pa.array([[1]], getattr(pa, view)(pa.int32()))})
     (shard,) = shuffle(source)
-    with the_bug():
-        assert pq.read_schema(shard).types == pq.read_schema(source).types
+    assert pq.read_table(shard) == pq.read_table(source)

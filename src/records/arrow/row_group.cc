@@ -15,7 +15,8 @@ namespace eshuf {
 class ColumnFeed {
  public:
   virtual ~ColumnFeed() = default;
-  virtual int16_t TakeRow(RowInput& row) = 0;  // Returns the highest definition level in it.
+  // Returns the highest definition level in the row, and adds the nulls of its runs to `nulls`.
+  virtual int16_t TakeRow(RowInput& row, uint64_t& nulls) = 0;
   virtual void LetGoOfRows() = 0;
   virtual int64_t Close() = 0;  // Returns the column's size without compression.
 };
@@ -24,6 +25,8 @@ namespace {
 
 constexpr size_t kBatchLevels = 1024;
 constexpr uint64_t kLongTextBytes = 128;
+// A writer holds the levels of a null, and a reader gives it the room of a value.
+constexpr uint64_t kFreeNullsMax = uint64_t{4} << 20;
 
 // It is told whether the column's first values are long texts.
 using WriterMaker = std::function<std::shared_ptr<parquet::ColumnWriter>(bool)>;
@@ -37,7 +40,7 @@ class TypedFeed final : public ColumnFeed {
         leaf_(&leaf),
         defined_(leaf.row_levels.back()) {}
 
-  int16_t TakeRow(RowInput& row) override {
+  int16_t TakeRow(RowInput& row, uint64_t& nulls) override {
     if (leaf_->old && leaf_->list_level == 0) {
       RowInput::Expect(std::ranges::equal(
           std::span(row.TakeBytes(kOldFirstRun.size()), kOldFirstRun.size()), kOldFirstRun));
@@ -46,7 +49,7 @@ class TypedFeed final : public ColumnFeed {
     definitions_.push_back(FileLevel(highest));
     if (leaf_->list_level != RowLeaf::kNoList) repetitions_.push_back(0);
     if (highest == defined_) values_.push_back(row.TakeValue<Value>(*column_));
-    if (highest >= leaf_->list_level) highest = std::max(highest, TakeRuns(row));
+    if (highest >= leaf_->list_level) highest = std::max(highest, TakeRuns(row, nulls));
     if (definitions_.size() >= kBatchLevels) Flush();
     return highest;
   }
@@ -68,13 +71,17 @@ class TypedFeed final : public ColumnFeed {
     return leaf_->file_levels[row_level];
   }
 
-  int16_t TakeRuns(RowInput& row) {
+  int16_t TakeRuns(RowInput& row, uint64_t& nulls) {
     int16_t highest = 0;
     while (const uint32_t count = row.TakeNumber()) {
       const int16_t repetition = row.TakeLevel(column_->max_repetition_level());
       const int16_t definition = row.TakeLevel(defined_);
       RowInput::Expect(repetition > 0);
-      if (definition == defined_) TakeValues(row, count);
+      if (definition == defined_) {
+        TakeValues(row, count);
+      } else {
+        nulls += count;
+      }
       repetitions_.insert(repetitions_.end(), count, repetition);
       definitions_.insert(definitions_.end(), count, FileLevel(definition));
       highest = std::max(highest, definition);
@@ -153,8 +160,9 @@ RowGroup::RowGroup(const parquet::SchemaDescriptor& schema, std::span<const Leaf
 
 RowGroup::~RowGroup() = default;
 
-void RowGroup::Add(std::string_view rows) {
-  for (RowInput input(rows); input.left() > 0; ++rows_) {
+std::string_view RowGroup::Add(std::string_view rows) {
+  RowInput input(rows);
+  for (; input.left() > 0 && free_nulls_ < kFreeNullsMax; ++rows_) {
     const size_t left = input.left();
     RowInput last_part = input;
     int16_t highest = 0;
@@ -162,15 +170,17 @@ void RowGroup::Add(std::string_view rows) {
       ColumnFeed& feed = *columns_[plan.leaf.column].feed;
       if (highest >= plan.leaf.shared_level) {
         last_part = input;
-        highest = feed.TakeRow(input);
+        highest = feed.TakeRow(input, free_nulls_);
       } else {
         RowInput again = last_part;
-        feed.TakeRow(again);
+        feed.TakeRow(again, free_nulls_);
+        ++free_nulls_;
       }
     }
     RowInput::Expect(input.left() < left);
   }
   for (const Column& column : columns_) column.feed->LetGoOfRows();
+  return rows.substr(rows.size() - input.left());
 }
 
 void RowGroup::Close() {

@@ -34,8 +34,8 @@ class RowGroup {
   ~RowGroup();
 
   // Throws kCorrupt unless `rows` are whole rows of the schema. Where pages end depends on how
-  // the rows are cut into calls.
-  void Add(std::string_view rows);
+  // the rows are cut into calls. Returns the rows that are left because it has too many nulls.
+  [[nodiscard]] std::string_view Add(std::string_view rows);
 
   // After the last Add. Compresses what is left.
   void Close();
@@ -61,6 +61,7 @@ class RowGroup {
   parquet::RowGroupMetaDataBuilder* metadata_;
   std::vector<Column> columns_;
   int64_t rows_ = 0;
+  uint64_t free_nulls_ = 0;  // They take no byte of the rows.
   int64_t uncompressed_bytes_ = 0;
 };
 

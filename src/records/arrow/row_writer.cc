@@ -177,7 +177,7 @@ class RowWriter final : public ParquetWriter {
 
   std::vector<FileMark> Finish() override {
     if (!planned_.empty()) EndSlice(draft_.bytes);
-    if (draft_.group) EndGroup();
+    if (group_bytes_ > 0) EndGroup();
     CHECK(planned_.empty());
     while (!encoding_.empty()) WriteOldest();
     RowInput::Expect(footer_->num_rows() == rows_);
@@ -187,15 +187,22 @@ class RowWriter final : public ParquetWriter {
   }
 
  private:
-  // A row group, and those of its slices that it has not been given yet.
+  // A row group, and those of its slices that it has not been given yet. Very many nulls split it.
   struct Draft {
-    std::unique_ptr<RowGroup> group;
+    std::vector<std::unique_ptr<RowGroup>> groups;
     std::string bytes;
     std::vector<uint64_t> slices;
 
-    void Encode(std::string_view rest) {
+    RowGroup& NextGroup(const Model& model) {
+      if (!groups.empty()) groups.back()->Close();
+      return *groups.emplace_back(std::make_unique<RowGroup>(model.schema(), model.plans()));
+    }
+
+    void Encode(const Model& model, std::string_view rest) {
       for (const uint64_t size : slices) {
-        group->Add(rest.substr(0, size));
+        std::string_view rows = rest.substr(0, size);
+        if (!groups.empty()) rows = groups.back()->Add(rows);
+        while (!rows.empty()) rows = NextGroup(model).Add(rows);
         rest.remove_prefix(size);
       }
       slices.clear();
@@ -207,18 +214,17 @@ class RowWriter final : public ParquetWriter {
   // With one thread, it is encoded at once from `rows`.
   void EndSlice(std::string_view rows) {
     RowInput::Expect(!model_.plans().empty());
-    if (!draft_.group) draft_.group = std::make_unique<RowGroup>(model_.schema(), model_.plans());
     planned_.pop_front();
     group_bytes_ += arrived_bytes_;
     draft_.slices.push_back(std::exchange(arrived_bytes_, 0));
-    if (threads_ == 1) draft_.Encode(rows);
+    if (threads_ == 1) draft_.Encode(model_, rows);
     if (group_bytes_ >= kGroupBytes) EndGroup();
   }
 
   void EndGroup() {
-    const auto finish = [](Draft draft) {
-      draft.Encode(draft.bytes);
-      draft.group->Close();
+    const auto finish = [this](Draft draft) {
+      draft.Encode(model_, draft.bytes);
+      draft.groups.back()->Close();
       return draft;
     };
     group_bytes_ = 0;
@@ -230,8 +236,10 @@ class RowWriter final : public ParquetWriter {
   void WriteOldest() {
     Draft done = encoding_.front().get();
     encoding_.pop_front();
-    footer_->AppendRowGroups(*done.group->Write(file_));
-    marks_.push_back(file_->Mark());
+    for (const auto& group : done.groups) {
+      footer_->AppendRowGroups(*group->Write(file_));
+      marks_.push_back(file_->Mark());
+    }
     draft_.bytes = std::move(done.bytes);  // For its room.
   }
 

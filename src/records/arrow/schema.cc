@@ -30,6 +30,8 @@ using parquet::schema::PrimitiveNode;
 constexpr std::array kPhysicalTypes = std::to_array<std::string_view>(
     {"boolean", "int32", "int64", "int96", "float", "double", "bytes", "bytes"});
 constexpr std::array kTimeUnits = std::to_array<std::string_view>({"s", "ms", "us", "ns"});
+constexpr std::array kNamesOfUtc =
+    std::to_array<std::string_view>({"+00:00", "Etc/GMT", "Etc/UTC", "GMT", "Z", "utc"});
 
 template <typename Time>
 std::string TimeOf(std::string_view name, const LogicalType& type) {
@@ -116,6 +118,17 @@ std::string MeaningOf(const arrow::Field& field) {
   return meaning;
 }
 
+std::string ZoneOf(const arrow::Field& field) {
+  const auto* time = dynamic_cast<const arrow::TimestampType*>(StorageOf(field.type()).get());
+  if (time == nullptr) return "";
+  return std::ranges::count(kNamesOfUtc, time->timezone()) > 0 ? "UTC" : time->timezone();
+}
+
+void ForgetZones(pb::ParquetField& field) {
+  field.clear_zone();
+  for (pb::ParquetField& child : *field.mutable_children()) ForgetZones(child);
+}
+
 void Describe(const SchemaField& read, const parquet::SchemaDescriptor& leaves,
               pb::ParquetField& field);
 
@@ -136,6 +149,7 @@ void Describe(const SchemaField& read, const parquet::SchemaDescriptor& leaves,
               pb::ParquetField& field) {
   field.set_required(!read.field->nullable());
   field.set_meaning(MeaningOf(*read.field));
+  field.set_zone(ZoneOf(*read.field));
   if (read.is_leaf()) return field.set_type(TypeOf(*leaves.Column(read.column_index)));
   if (read.children.empty()) {
     throw parquet::ParquetException("`", read.field->name(), "` has no columns");
@@ -286,7 +300,9 @@ pb::ParquetSchema ReadParquetSchema(const pb::InputFile& file,
                                     std::span<const std::string> columns) {
   ParquetFile opened(file);
   try {
-    return SchemaOf(opened, folder_keys, columns);
+    pb::ParquetSchema schema = SchemaOf(opened, folder_keys, columns);
+    if (file.accepted()) ForgetZones(*schema.mutable_row());
+    return schema;
   } catch (const Error&) {
     throw;
   } catch (const std::exception& error) {

@@ -82,6 +82,13 @@ bool Widen(pb::ParquetField& field, const pb::ParquetField& other, const std::st
     throw Error(ErrorKind::kInvalid, "column `{}` is {:.300}, not {:.300}. {}", path,
                 other.type() + other.meaning(), field.type() + field.meaning(), kPickColumns);
   }
+  if (field.zone().empty()) field.set_zone(other.zone());
+  if (!other.zone().empty() && other.zone() != field.zone()) {
+    throw Error(ErrorKind::kInvalid,
+                "column `{}` has the time zone {:.100}, not {:.100}. {}, or give all times the "
+                "first zone with --format parquet:unchecked",
+                path, other.zone(), field.zone(), kPickColumns);
+  }
   RequireChildren(field, other, path, "missing");
   RequireChildren(other, field, path, "extra");
   JoinCategories(field, other);
@@ -91,6 +98,13 @@ bool Widen(pb::ParquetField& field, const pb::ParquetField& other, const std::st
     typed |= Widen(child, *FindChild(other, child.name()), PathOf(path, child));
   }
   return typed;
+}
+
+// The files in a header say these too, and earlier releases did not repeat them.
+void ClearRepeatedFacts(pb::ParquetField& field) {
+  field.clear_masked();
+  field.clear_zone();
+  for (pb::ParquetField& child : *field.mutable_children()) ClearRepeatedFacts(child);
 }
 
 }  // namespace
@@ -122,7 +136,7 @@ std::string ParquetHeaderOf(const pb::ParquetSchema& schema) {
 
 std::string ParquetHeaderIdentity(std::string_view header) {
   pb::ParquetSchema schema = ParseParquetHeader(header);
-  for (pb::ParquetField& column : *schema.mutable_row()->mutable_children()) column.clear_masked();
+  ClearRepeatedFacts(*schema.mutable_row());
   return schema.SerializeAsString();
 }
 

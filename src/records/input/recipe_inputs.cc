@@ -9,6 +9,7 @@
 #include "records/files/storage.h"
 #include "records/format/format_names.h"
 #include "records/format/parquet_header.h"
+#include "records/format/record_format.h"
 #include "records/format/text/dialect.h"
 #include "records/input/key_ledger.h"
 #include "runtime/base/bytes.h"
@@ -106,9 +107,10 @@ Inputs ListForRecipe(const Recipe& recipe, std::span<const std::string> paths,
                      std::string_view format_name, ListingOptions options) {
   options.sets = Sets::kSeveral;
   if (options.columns.empty()) options.columns = recipe.columns;
-  if (format_name.empty()) format_name = recipe.read_as;
-  Inputs inputs = paths.empty() ? ListOwnFiles(recipe, format_name, options)
-                                : ListSources(paths, format_name, options);
+  std::string name(format_name.empty() ? recipe.read_as : format_name);
+  if (name == kParquetName) name += kUnchecked;  // Its schemas are checked as it is listed.
+  Inputs inputs =
+      paths.empty() ? ListOwnFiles(recipe, name, options) : ListSources(paths, name, options);
   SkipHeaders(recipe, inputs);
   AcceptAsTheyAre(inputs);
   if (HasKeys(inputs.format)) CountNamesakesWithinSources(inputs);
