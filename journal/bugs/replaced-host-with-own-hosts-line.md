@@ -17,5 +17,4 @@ its resolver. Waiting for an answer instead would keep all hosts down for good, 
 **Cost.** Every metadata host makes a few small calls every 3 s, and starts up to 2 s later while another is silent. A replacement
 runs nothing while the others' caches still lead them to the running old machine.
 
-**Limits.** So an old host that boots while its replacement is down runs until that is back.
-`test_a_replaced_host_that_boots_while_its_replacement_is_down_runs_nothing` is expected to fail.
+**Left then.** An old host that booted while its replacement was down [ran until that was back](replaced-host-boots-beside-a-stopped-replacement.md).

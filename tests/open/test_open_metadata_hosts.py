@@ -31,24 +31,3 @@ def test_an_etcd_member_keeps_its_data_if_its_disk_fills_as_it_rejoins(tmp_path)
     teams = run_isolated(tmp_path, "", THREE_HOSTS + FULL_METADATA_DISK + script)
     with the_bug():
         assert b"kept" in teams
-
-
-@open_bug("while the name leads to no process, a host that has just booted believes its resolver")
-def test_a_replaced_host_that_boots_while_its_replacement_is_down_runs_nothing(tmp_path):
-    script = """
-        cp hosts hosts2
-        start 3; start 4; start 2
-        healthy
-        kill $!; wait $!
-        name 5 3 4
-        start 5
-        await etcd_rejoining log5
-        healthy
-        kill $!; wait $!
-        rm log2; start 2
-        await 'node_replaced\\|node_started' log2
-        grep -m1 -oE 'node_(replaced|started)' log2
-    """
-    first_event = run_isolated(tmp_path, "", THREE_HOSTS + script)
-    with the_bug():
-        assert first_event == b"node_replaced\n"

@@ -50,6 +50,22 @@ std::set<fs::path> LogFilesIn(const fs::path& data_folder) {
   return files;
 }
 
+// Each file begins with the CRC-32C of all records so far, and then the metadata.
+pb::EtcdLogMetadata MetadataOf(const fs::path& data_folder) {
+  for (const fs::path& path : LogFilesIn(data_folder)) {
+    std::ifstream file(path, std::ios::binary);
+    pb::EtcdLogRecord before;
+    pb::EtcdLogRecord record;
+    if (!ReadRecord(file, before) || !ReadRecord(file, record)) continue;
+    std::string& data = *record.mutable_data();
+    const uint32_t crc = ~crc32_iscsi(reinterpret_cast<unsigned char*>(data.data()),
+                                      static_cast<int>(data.size()), ~before.crc());
+    pb::EtcdLogMetadata metadata;
+    if (crc == record.crc() && metadata.ParseFromString(data)) return metadata;
+  }
+  return {};
+}
+
 }  // namespace
 
 std::optional<LogEnd> ReadEtcdLogEnd(const fs::path& data_folder) {
@@ -68,20 +84,8 @@ int64_t ReadEtcdLogTime(const fs::path& data_folder) {
   return latest;
 }
 
-// Each file begins with the CRC-32C of all records so far, and then the metadata.
-uint64_t ReadEtcdCluster(const fs::path& data_folder) {
-  for (const fs::path& path : LogFilesIn(data_folder)) {
-    std::ifstream file(path, std::ios::binary);
-    pb::EtcdLogRecord before;
-    pb::EtcdLogRecord record;
-    if (!ReadRecord(file, before) || !ReadRecord(file, record)) continue;
-    std::string& data = *record.mutable_data();
-    const uint32_t crc = ~crc32_iscsi(reinterpret_cast<unsigned char*>(data.data()),
-                                      static_cast<int>(data.size()), ~before.crc());
-    pb::EtcdLogMetadata metadata;
-    if (crc == record.crc() && metadata.ParseFromString(data)) return metadata.cluster();
-  }
-  return 0;
-}
+uint64_t ReadEtcdCluster(const fs::path& data_folder) { return MetadataOf(data_folder).cluster(); }
+
+uint64_t ReadEtcdMemberId(const fs::path& data_folder) { return MetadataOf(data_folder).member(); }
 
 }  // namespace eshuf

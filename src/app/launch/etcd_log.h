@@ -27,4 +27,7 @@ int64_t ReadEtcdLogTime(const std::filesystem::path& data_folder);
 // say.
 uint64_t ReadEtcdCluster(const std::filesystem::path& data_folder);
 
+// As that, for the member's own id, which it gets anew each time that it joins.
+uint64_t ReadEtcdMemberId(const std::filesystem::path& data_folder);
+
 }  // namespace eshuf

@@ -13,6 +13,7 @@
 #include "app/launch/etcd_survey.h"
 #include "app/launch/etcd_version.h"
 #include "app/launch/etcd_voters.h"
+#include "app/launch/own_name.h"
 #include "cluster/coordinator/meta/etcd_damage.h"
 #include "cluster/coordinator/meta/etcd_timing.h"
 #include "cluster/coordinator/meta/meta_store.h"
@@ -53,6 +54,7 @@ class EtcdMember {
       : host_(&host),
         settings_(&settings),
         program_(std::move(program)),
+        secret_(secret),
         self_(index),
         base_(settings.etcd.at(index)),
         folder_(std::move(folder)),
@@ -245,6 +247,7 @@ class EtcdMember {
     }
     json listed = co_await Call(guide, "list", json::object());
     for (const json& member : listed["members"]) {
+      if (PeerUrlOf(member) == own_url) co_await RequireOwnPlace(member.at("ID"));
       if (PeerUrlOf(member) == own_url || OverstaysAsLearner(member)) {
         co_await Call(guide, "remove", {{"ID", member.at("ID")}});
       }
@@ -258,6 +261,18 @@ class EtcdMember {
     co_await survey_.Update();
     Say("etcd_rejoining", "as a learner, since the others have a quorum");
     co_return PeerUrlsOf(added["members"]);
+  }
+
+  // If this disk did not join under the listed id, then either it is an old one, or this host has
+  // been replaced.
+  Task<> RequireOwnPlace(std::string listed_id) {
+    if (settings_->local || std::to_string(ReadEtcdMemberId(folder_ / "data")) == listed_id)
+      co_return;
+    if (co_await OthersReachThisNode(*host_, *settings_, secret_, true) == true) co_return;
+    throw Error(ErrorKind::kUnavailable,
+                "another disk has joined as {}, and keeps its place until the other coordinators "
+                "reach this machine by that name",
+                base_);
   }
 
   // On a full disk, dropping the data may make no room for the copy, as when another writer takes
@@ -366,6 +381,7 @@ class EtcdMember {
   Host* host_;
   const Settings* settings_;
   EtcdProgram program_;
+  std::string secret_;
   size_t self_;
   std::string base_;
   fs::path folder_;

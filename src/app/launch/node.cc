@@ -235,7 +235,7 @@ void RunNode(const LaunchFolder& folder, const NodeOptions& options, const std::
       node.RunProcesses(settings, UntilNamed(*host, options, settings));
       continue;
     }
-    OwnName name(*host, options, settings, secret);
+    OwnName name(*host, folder, options, settings, secret);
     if (host->Run(name.LeadsHere(false)) != false) {
       host->Run(CheckEtcdProgram(*host, folder, settings, secret));
       node.RunProcesses(settings, Race(*host, UntilNameLeads(true, *host, name),

@@ -1,6 +1,7 @@
 // Whether a metadata host's name in --coordinators still leads to this machine.
 #pragma once
 
+#include <filesystem>
 #include <optional>
 #include <string>
 
@@ -11,23 +12,30 @@
 
 namespace eshuf {
 
+// Whether the other metadata hosts reach this node by its name. No value if none of them reaches
+// any process by it. `coordinator_runs` is said of this node.
+Task<std::optional<bool>> OthersReachThisNode(Host& host, const Settings& settings,
+                                              std::string secret, bool coordinator_runs);
+
 class OwnName {
  public:
   // For a metadata host.
-  OwnName(Host& host, NodeOptions options, Settings settings, std::string secret);
+  OwnName(Host& host, const LaunchFolder& folder, NodeOptions options, Settings settings,
+          std::string secret);
 
   // No value while the name has no address, as when DNS is down. This machine may be alone in
   // taking the name for its own, as by its /etc/hosts, so the last word of the other metadata hosts
-  // counts for more. `coordinator_runs` is said of this node.
+  // counts for more. Once another disk has joined etcd under the name, only their word counts.
   Task<std::optional<bool>> LeadsHere(bool coordinator_runs);
 
  private:
-  Task<std::optional<bool>> AsOthersSee(bool coordinator_runs);
+  Task<bool> AnotherDiskHasJoined();
 
   Host* host_;
   NodeOptions options_;
   Settings settings_;
   std::string secret_;
+  std::filesystem::path etcd_data_;
   bool overruled_ = false;
 };
 
