@@ -17,5 +17,6 @@ The second had blocked the port after the record port. Under `cluster up` that i
 **Cost.** A look moves 20 KiB and opens one connection for each worker. It takes 1.2 s beside a worker that has just been paused, and 3 s beside
 a broken path. Firewalls must let the coordinators reach the download ports. Only the paths from the asking coordinator are tried.
 
-**Still open.** A second tester showed that a coordinator's way to the worker on its own machine passes no firewall. Another machine would have to try that port.
-`test_health_names_a_blocked_download_port_on_the_coordinators_machine` is expected to fail.
+**Then.** A second tester showed that a coordinator's way to the worker on its own machine passes no firewall. So workers of up to three other machines now try
+that port too, and it is named if all that answer fail. Metadata hosts come first, since firewalls must let those through already. With only one, some other worker must be let through.
+`test_health_names_a_blocked_download_port_on_the_coordinators_machine` shows it.

@@ -155,8 +155,16 @@ pb::Heartbeat Describe(const WorkerContext& worker, const WorkerOptions& options
 }
 
 struct EchoService {
-  // NOLINTNEXTLINE(readability-convert-member-functions-to-static): handlers are methods.
-  Task<pb::Echo> Answer(const pb::Echo& echo) { co_return echo; }
+  Task<pb::Echo> Answer(const pb::Echo& echo) {  // NOLINT(readability-make-member-function-const)
+    pb::Echo answer = echo;
+    if (const std::string& address = echo.address(); !address.empty()) {
+      const auto tried = co_await Try(Within(*host, 1s, address, host->network().Connect(address)));
+      answer.set_address_fails(!tried.ok());
+    }
+    co_return answer;
+  }
+
+  Host* host;
 };
 
 }  // namespace
@@ -177,7 +185,7 @@ Task<> RunWorker(Host& host, Disk& disk, Listener& rpc_listener, Listener& http_
   CoordinatorLink coordinators(rpc, options.coordinators);
   RpcServer server(host, options.secret, id, [&] { return coordinators.UnixSeconds(); });
   server.set_packer(rpc.packer());
-  EchoService echo;
+  EchoService echo{&host};
   server.Handle(echo, &EchoService::Answer);
   WorkerCounters counters{.disk_space = disk.Space()};
   WorkerContext worker{.host = host,

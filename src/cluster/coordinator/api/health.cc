@@ -134,7 +134,8 @@ class Look {
 
   Task<> Paths() {
     ProblemWith("workers behind a fault of the network or a firewall",
-                co_await FindBrokenPaths(coordinator_->fleet));
+                co_await FindBrokenPaths(coordinator_->fleet, coordinator_->options.machine,
+                                         coordinator_->options.all_addresses));
   }
 
   void NoteCertificate(const std::string& name, const auto& report) {

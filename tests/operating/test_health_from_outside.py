@@ -1,11 +1,9 @@
-"""Open bugs in which `health` passes beside a fault."""
+"""`health` finds a firewall that the coordinator's own connections do not pass."""
 
 from networks import needs_root, run_isolated
-from open_bugs import open_bug, the_bug
 
 
 @needs_root
-@open_bug("only the asked coordinator tries the port, and its way there passes no firewall")
 def test_health_names_a_blocked_download_port_on_the_coordinators_machine(tmp_path):
     script = """
         mount -t tmpfs run /run
@@ -24,5 +22,4 @@ def test_health_names_a_blocked_download_port_on_the_coordinators_machine(tmp_pa
         for _ in 1 2 3; do eshuf health || true; done
     """
     reports = run_isolated(tmp_path, "", script)
-    with the_bug():
-        assert b"download port" in reports
+    assert b"download port" in reports
