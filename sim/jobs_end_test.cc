@@ -1,6 +1,5 @@
 // A job or a rebuild whose input is intact comes to its end.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -200,11 +199,29 @@ Task<> FailReadsForMinutes(std::string& end, Cluster& cluster, ApiClient& api) {
   end = co_await EndOf(api, job);
 }
 
-// Expected to fail, see journal/bugs/job-gives-up-intact-input.md.
-TEST(OpenBug, AJobOutlastsMinutesOfReadErrors) {
+TEST(JobsEnd, AJobOutlastsMinutesOfReadErrors) {
   std::string end;
   PlaySeeds(1, {.coordinators = 1}, std::bind_front(FailReadsForMinutes, std::ref(end)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(end, "committed"), "could be read for 90 s");
+  EXPECT_EQ(end, "committed");
+}
+
+Task<> FailReadsForGood(Cluster& cluster, ApiClient& api) {
+  const std::set<size_t> failing = (co_await AddBlocksThatLieApart(cluster, api)).first;
+  const std::string committed = co_await Submit(api, "0");
+  EXPECT_EQ(co_await EndOf(api, committed), "committed");
+  for (const size_t machine : failing) ++WorkerOn(cluster, machine).disk.read_failures;
+  const std::string job = co_await Submit(api, "1");
+  EXPECT_EQ(co_await EndOf(api, job), "running");
+  EXPECT_THAT(co_await WaitingFor(api, job), HasSubstr("its disk fails"));
+  const Result<> read = co_await Try(Within(api.host(), 600s, "the read", Read(api, committed)));
+  EXPECT_THAT(read.ok() ? "" : read.error().what(), HasSubstr("gave up"));
+  for (const size_t machine : failing)
+    co_await SetDraining(cluster, cluster.machines[machine], true);
+  EXPECT_THAT(co_await EndOf(api, job), HasSubstr("add the dataset again"));
+}
+
+TEST(JobsEnd, AJobWaitsForFailedDisksUntilTheirWorkersAreDrained) {
+  PlaySeeds(2, {.machines = 7, .coordinators = 1}, FailReadsForGood);
 }
 
 Task<> RebootDrainingHolders(std::string& end, Cluster& cluster, ApiClient& api) {

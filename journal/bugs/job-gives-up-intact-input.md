@@ -1,4 +1,4 @@
-# A job can give up input that would have come back (open)
+# A job gave up input that would have come back
 
 **Found by** the simulator, once it no longer excused every failure after long trouble.
 
@@ -13,9 +13,10 @@
 minutes of silence. The cost is that a job whose block is really lost, and lists such a worker, fails that much later. A coordinator that has restarted
 during the silence does not know the difference, and waits 90 s.
 
-**Not fixed for read errors.** Without the limit, a job whose input is really gone would never end, and would not say so. Nothing is lost, and
-the same request works once the holder is back.
-`Losses.AJobEndsIfNoCopyOfABlockCanBeRead` and `JobsEnd.AJobFailsOnceTheHoldersThatItAwaitsAreDrained` require this end, so a cure
-must tell those faults from these.
+**Fixed for read errors.** Each worker tests its disk every few seconds, by writing a file and reading it back. Errors from a disk that fails
+that test say nothing about any one block, so its worker now counts as absent. The job waits for it, names it, and stands aside. A block that
+cannot be read from disks that pass their test has a bad sector, and still ends the job after 90 s.
+The cost is that a job whose only holders have dead disks, under running workers, waits until an operator drains or replaces them.
 
-**Tests.** `JobsEnd.AJobOutlastsALongRebootOfHoldersThatAreBeingDrained` passes. `OpenBug.AJobOutlastsMinutesOfReadErrors` is expected to fail.
+**Tests.** `JobsEnd.AJobOutlastsALongRebootOfHoldersThatAreBeingDrained`, `JobsEnd.AJobOutlastsMinutesOfReadErrors` and
+`JobsEnd.AJobWaitsForFailedDisksUntilTheirWorkersAreDrained`.

@@ -13,6 +13,9 @@ Absentees::Absentees(const Roster& roster, WantedFor wanted_for) {
         wanted_for == WantedFor::kBlobs && member->heard_while_drained && member->expected;
     if (member->reach != Reach::kAnswers && (!member->drains() || may_reboot)) {
       names_[member->id()] = name;
+    } else if (wanted_for == WantedFor::kBlobs && member->live && member->disk_fails() &&
+               !member->drains()) {
+      names_[member->id()] = name + " (its disk fails)";
     }
   }
 }

@@ -1,4 +1,5 @@
 // The workers that are silent and still count. Whatever only they hold is waited for, however long.
+// A disk that fails its own test is silent too: its errors say nothing about any one blob.
 #pragma once
 
 #include <cstdint>
