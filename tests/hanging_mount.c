@@ -2,6 +2,7 @@
 // as long as the file HANGING_FLAG exists, as a mount does whose server is gone. So does every
 // look-up of the name HANGING_NAME, if that is set. Whatever waits keeps touching the flag.
 // If HANGING_ONLY_WRITES is set, reads go on. If HANGING_READ_ONLY is, writes at an offset fail.
+// If HANGING_STATFS is, questions about the folder's file system wait too.
 // If HANGING_THREADS is, no thread wakes the event loop, as if all of them waited for a disk.
 // A file with the sticky bit has a sector that cannot be read, and one with the setuid bit
 // has no other. With the setgid bit, its first page is cached until somebody evicts it.
@@ -14,6 +15,7 @@
 #include <string.h>
 #include <sys/eventfd.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 #include <utime.h>
@@ -35,6 +37,12 @@ int lstat(const char* path, struct stat* status) {
   const char* const name = getenv("HANGING_NAME");
   if (name != NULL && strcmp(path, name) == 0) hang();
   return fstatat(AT_FDCWD, path, status, AT_SYMLINK_NOFOLLOW);
+}
+
+int statfs(const char* path, struct statfs* status) {
+  const char* const folder = getenv("HANGING_FOLDER");
+  if (getenv("HANGING_STATFS") != NULL && strncmp(path, folder, strlen(folder)) == 0) hang();
+  return syscall(SYS_statfs, path, status);
 }
 
 static void hang_if_in_folder(int descriptor) {

@@ -15,7 +15,14 @@ call that hangs widens it by at least one level, so the threads stay few.
 
 **Cost.** A mount that hangs as a whole may keep one more thread for each level of its folders, and take 5 s to find each.
 
-**Left.** Three silent folders far apart still close all that lies under their common parent. A write that begins to hang
-in the middle of an export keeps that worker's turn for exports until it is left behind, after two minutes.
-`test_three_folders_that_hang_stop_nothing_beside_them` shows the former, and
-`test_an_export_whose_writes_hang_delays_no_other` the latter. Both are expected to fail.
+**Then.** Three silent folders far apart still closed all under their common parent, since three were taken for proof that the mount hangs.
+Now the process asks the file system itself, with `statfs`, and closes the parent only while that hangs too. Otherwise it leaves one
+folder behind for each 10 MiB of its memory, and at most 64. `test_three_folders_that_hang_stop_nothing_beside_them` and
+`test_a_worker_leaves_only_a_few_calls_behind` show both sides. Each further folder costs a task 5 s to find.
+
+A write that hung in the middle of an export kept that worker's turn for exports for two minutes. Giving it up sooner would make slow
+storage start shards again without end. So a shard that gets no further for 5 s gives up only its turn, and goes on.
+`test_an_export_whose_writes_hang_delays_no_other` shows it. A worker may then write up to four more shards at once.
+
+**Limits.** Each hanging call keeps a thread, so some bound must stay. Past it, the common parent is still closed. A worker of 64 MB bears five
+silent folders and two hanging exports. Making the calls in child processes, which can often be killed, was not tried.

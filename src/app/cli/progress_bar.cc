@@ -53,6 +53,11 @@ void ProgressBar::ShowFraction(std::string_view label, double fraction) {
   if (on_terminal_) Draw(Bar(label, fraction));
 }
 
+void ProgressBar::Say(std::string_view line) {
+  const std::scoped_lock lock(mutex_);
+  fmt::print(stderr, "{}{}\n", drawn_ ? kEraseLine : "", line);
+}
+
 void ProgressBar::Draw(std::string_view line) {
   const std::scoped_lock lock(mutex_);
   const Clock::time_point now = Clock::now();

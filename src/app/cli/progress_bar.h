@@ -23,6 +23,9 @@ class ProgressBar {
   // For work that is not counted in bytes. `fraction` is from 0 to 1.
   void ShowFraction(std::string_view label, double fraction);
 
+  // A line that stays, above the bar. It is printed also where there is no terminal.
+  void Say(std::string_view line);
+
  private:
   using Clock = std::chrono::steady_clock;
 

@@ -150,8 +150,13 @@ void ExportByWorkers(Connection& cluster, const ReadArguments& arguments, const 
   const nlohmann::json request{
       {"path", path}, {"compress", arguments.compress}, {"id", Hex(SecureRandomBytes(16))}};
   nlohmann::json status;
+  std::chrono::steady_clock::time_point next_word;
   for (ProgressBar bar; status.is_null() || status.at("state") == "running";) {
     status = cluster.Run(cluster.api().Post(JobPath(arguments.job, "export"), request));
+    if (status.contains("waiting_for") && std::chrono::steady_clock::now() >= next_word) {
+      bar.Say("Waiting for " + Printable(status.value("waiting_for", "")));
+      next_word = std::chrono::steady_clock::now() + 15s;
+    }
     bar.ShowBytes("exporting", status.at("bytes_done"), status.at("bytes"));
   }
   if (status.at("state") != "done") {

@@ -2,6 +2,8 @@
 
 #include <mntent.h>
 #include <pthread.h>
+#include <sys/resource.h>
+#include <sys/statfs.h>
 
 #include <algorithm>
 #include <array>
@@ -9,6 +11,7 @@
 #include <exception>
 #include <list>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <string_view>
 
@@ -19,8 +22,8 @@
 namespace eshuf {
 namespace {
 
-// On one mount. Each keeps a thread and a buffer, which a small worker cannot spare many of.
-constexpr size_t kSilentFoldersMax = 3;
+// With so many on one mount, the whole file system may hang.
+constexpr size_t kSilentFoldersSuspect = 3;
 constexpr size_t kStackBytes = 128 * kKiB;
 
 struct Call {
@@ -54,43 +57,6 @@ std::string MountOf(std::string_view path) {
   return longest;
 }
 
-class HungCalls {
- public:
-  void Add(const std::string& path, std::unique_ptr<Call> call) {
-    const std::scoped_lock lock(mutex_);
-    const std::string folder = FolderOf(path);
-    calls_.push_back({.folder = folder, .mount = MountOf(folder), .call = std::move(call)});
-  }
-
-  void RefuseNear(const std::string& path) {
-    const std::scoped_lock lock(mutex_);
-    calls_.remove_if(
-        [](Hung& hung) { return pthread_tryjoin_np(hung.call->thread, nullptr) == 0; });
-    if (calls_.empty()) return;
-    const std::string folder = FolderOf(path);
-    const std::string mount = MountOf(folder);
-    std::set<std::string_view> silent;
-    for (const Hung& hung : calls_) {
-      if (hung.mount == mount) silent.insert(hung.folder);
-    }
-    if (silent.contains(folder) ||
-        (silent.size() >= kSilentFoldersMax &&
-         folder.starts_with(FolderAround(*silent.begin(), *silent.rbegin())))) {
-      throw Error(ErrorKind::kUnavailable, "{}: its file system still does not answer", path);
-    }
-  }
-
- private:
-  struct Hung {
-    std::string folder;
-    std::string mount;
-    std::unique_ptr<Call> call;
-  };
-
-  std::mutex mutex_;
-  std::list<Hung> calls_;
-};
-
 void Start(Call& call) {
   const auto main = [](void* argument) -> void* {
     Call& own = *static_cast<Call*>(argument);
@@ -120,6 +86,72 @@ bool Join(const Call& call, std::chrono::seconds patience) {
   return false;
 }
 
+class HungCalls {
+ public:
+  void Add(const std::string& path, std::unique_ptr<Call> call) {
+    const std::string folder = FolderOf(path);
+    const std::string mount = MountOf(folder);
+    std::unique_lock lock(mutex_);
+    calls_.push_back({.folder = folder, .mount = mount, .call = std::move(call)});
+    const std::optional<std::string> around = AroundSilent(mount, kSilentFoldersSuspect);
+    if (!around || IsAllClosed(*around, mount)) return;
+    lock.unlock();
+    // No cache answers this for a server that is away. An error is an answer too.
+    auto probe = std::make_unique<Call>([all = *around] {
+      struct statfs status{};
+      statfs(all.c_str(), &status);
+    });
+    Start(*probe);
+    if (Join(*probe, std::chrono::seconds(1))) return;
+    lock.lock();
+    calls_.push_back(
+        {.folder = *around, .mount = mount, .is_probe = true, .call = std::move(probe)});
+  }
+
+  void RefuseNear(const std::string& path) {
+    const std::scoped_lock lock(mutex_);
+    calls_.remove_if(
+        [](Hung& hung) { return pthread_tryjoin_np(hung.call->thread, nullptr) == 0; });
+    if (calls_.empty()) return;
+    const std::string folder = FolderOf(path);
+    if (std::ranges::count(calls_, folder, &Hung::folder) > 0 ||
+        IsAllClosed(folder, MountOf(folder))) {
+      throw Error(ErrorKind::kUnavailable, "{}: its file system still does not answer", path);
+    }
+  }
+
+ private:
+  struct Hung {
+    std::string folder;
+    std::string mount;
+    bool is_probe = false;  // It asks the file system itself, and so speaks for all in the folder.
+    std::unique_ptr<Call> call;
+  };
+
+  // The deepest folder that holds all silent ones of the mount, if they are at least so many.
+  [[nodiscard]] std::optional<std::string> AroundSilent(const std::string& mount,
+                                                        size_t least) const {
+    std::set<std::string_view> silent;
+    for (const Hung& hung : calls_) {
+      if (hung.mount == mount) silent.insert(hung.folder);
+    }
+    if (silent.size() < least) return std::nullopt;
+    return FolderAround(*silent.begin(), *silent.rbegin());
+  }
+
+  // Whether the folder is refused with all that it holds.
+  [[nodiscard]] bool IsAllClosed(const std::string& folder, const std::string& mount) const {
+    const std::optional<std::string> around = AroundSilent(mount, SilentFoldersMax());
+    const auto covers = [&](const Hung& hung) {
+      return hung.is_probe && hung.mount == mount && folder.starts_with(hung.folder);
+    };
+    return (around && folder.starts_with(*around)) || std::ranges::any_of(calls_, covers);
+  }
+
+  std::mutex mutex_;
+  std::list<Hung> calls_;
+};
+
 HungCalls& AllHungCalls() {
   static HungCalls& calls = *new HungCalls;  // Never destroyed, since they may never end.
   return calls;
@@ -137,6 +169,13 @@ void Run(const std::string& path, std::chrono::seconds patience, std::function<v
 }
 
 }  // namespace
+
+// Each keeps a thread and a buffer, of 384 KiB for a read.
+size_t SilentFoldersMax() {
+  rlimit memory{};
+  getrlimit(RLIMIT_DATA, &memory);
+  return std::clamp<size_t>(memory.rlim_cur / (10 * kMiB), kSilentFoldersSuspect, 64);
+}
 
 void CallWatched(const std::string& path, std::chrono::seconds patience,
                  std::function<void()> call) {

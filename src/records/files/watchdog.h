@@ -13,9 +13,13 @@ namespace eshuf {
 // For one read or look-up. A task holds its memory meanwhile, which other teams may be waiting for.
 inline constexpr std::chrono::seconds kFileCallPatience{5};
 
+// On one mount. It grows with the memory that the process may use.
+size_t SilentFoldersMax();
+
 // Runs `call`, which must own all that it uses, and throws what that throws. Throws kUnavailable if
 // it has not returned in time. Until it does, calls in the same folder are refused at once. If
-// several folders of a mount hang, so are all calls under the deepest folder that holds them all.
+// several folders of a mount hang, and either the file system itself does too or they are
+// SilentFoldersMax, so are all calls under the deepest folder that holds them all.
 // For a call on a folder itself, end `path` with a slash, or its neighbours would be refused.
 void CallWatched(const std::string& path, std::chrono::seconds patience,
                  std::function<void()> call);

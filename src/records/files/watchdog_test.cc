@@ -27,6 +27,10 @@ TEST(Watchdog, CallsThatHangAreLeftBehindAndTheFolderAroundThemIsRefusedUntilThe
 
   hang("/proc/a/x/1");
   hang("resolved:/proc/a/y/1");
+  EXPECT_EQ(AskAt("/proc/a/z/1"), 7);
+  for (size_t silent = 3; silent < SilentFoldersMax(); ++silent) {
+    hang("/proc/a/" + std::to_string(silent) + "/1");
+  }
   EXPECT_THAT([] { AskAt("/proc/a/z/1"); }, FailsWith("still does not answer"));
   EXPECT_EQ(AskAt("/proc/ab/1"), 7);
   EXPECT_EQ(AskAt("/proc/1"), 7);

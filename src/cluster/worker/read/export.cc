@@ -25,12 +25,17 @@ class ExportService {
       : epochs_(&epochs),
         worker_(&epochs.worker()),
         bearers_(epochs),
-        slots_(ExportsAtOnce(worker_->memory.total_bytes, worker_->host.cores())) {}
+        slots_(ExportsAtOnce(worker_->memory.total_bytes, worker_->host.cores())),
+        under_way_(ExportsAtOnce(worker_->memory.total_bytes, worker_->host.cores()) +
+                   ExportsSetAsideMax(worker_->memory.total_bytes)) {}
 
   Task<> Export(const pb::ExportShard& request, Caller caller) {
     caller.Require(pb::Claims::CLUSTER, 0);
     Status status;
-    co_await Race(worker_->host, Work(request, status), Watch(request, caller.channel, status));
+    co_await Race(
+        worker_->host, Work(request, status),
+        Race(worker_->host, Watch(request, caller.channel, status), GiveWayAtStandstill(status)));
+    status.slot.reset();
     status.progress.set_done(true);
     co_await caller.channel.Send(status.progress);
   }
@@ -44,6 +49,7 @@ class ExportService {
   struct Status {
     pb::ExportProgress progress;
     std::optional<Error> stop;  // Why the work must not go on.
+    Semaphore::Permit slot;     // It is given up if the work stands still.
 
     void Count(uint64_t bytes) {
       if (stop) throw Error(*stop);
@@ -58,11 +64,16 @@ class ExportService {
   }
 
   Task<> Work(const pb::ExportShard& request, Status& status) {
-    const Semaphore::Permit slot = co_await slots_.Acquire();
+    status.progress.set_waiting_for("other exports");
+    const Semaphore::Permit under_way = co_await under_way_.Acquire();
+    Semaphore::Permit slot = co_await slots_.Acquire();
+    status.progress.set_waiting_for("memory that other work is using");
     const size_t lane_bytes = std::clamp(worker_->work.capacity() / 128, kFrameBytes, 4 * kMiB);
     const size_t heap_bytes = request.target().plan().zstd() ? ShardWriter::kCompressorBytes : 0;
     const MemoryPool::Grant memory =
         co_await worker_->work.Take((kLanes * lane_bytes) + heap_bytes);
+    status.progress.clear_waiting_for();
+    status.slot = std::move(slot);
     co_await bearers_.Confirm(request.bearer());
     if (!request.marker().empty()) co_await RequireMarker(request.marker());
     ReturnPages(memory.bytes().last(heap_bytes));
@@ -131,6 +142,17 @@ class ExportService {
     co_await Forever();
   }
 
+  // A write that hangs cannot be told from a slow one, so it goes on, beside the next in line.
+  Task<> GiveWayAtStandstill(Status& status) {
+    for (Duration still{}; still < kExportStandstill;) {
+      const uint64_t bytes = status.progress.bytes();
+      co_await worker_->host.Sleep(1s);
+      still = status.slot && status.progress.bytes() == bytes ? still + 1s : 0s;
+    }
+    status.slot.reset();
+    co_await Forever();
+  }
+
   Task<> Tell(Channel& channel, Status& status) {
     while (true) {
       co_await worker_->host.Sleep(1s);
@@ -142,6 +164,7 @@ class ExportService {
   WorkerContext* worker_;
   BearerLeases bearers_;
   Semaphore slots_;
+  Semaphore under_way_;
 };
 
 }  // namespace

@@ -122,6 +122,8 @@ class Exports {
         {"state", "running"}, {"bytes", bytes}, {"bytes_done", run.state.bytes_done}};
     if (run.outcome) status["state"] = run.outcome->ok() ? "done" : "failed";
     if (run.outcome && !run.outcome->ok()) status["error"] = run.outcome->error().what();
+    if (!run.outcome && !run.state.waiting_for.empty())
+      status["waiting_for"] = run.state.waiting_for;
     return status;
   }
 
@@ -140,8 +142,10 @@ class Exports {
     Semaphore::Permit turn;
     if (epoch.layout->shards() > kShardsFew) {
       state.takes_long = true;
+      state.waiting_for = "the team's other large exports";
       turn = co_await turns_.try_emplace(std::move(team), 1).first->second.Acquire();
       state.takes_long = false;
+      state.waiting_for.clear();
     }
     ExportRun run(*reads_, std::move(epoch), std::move(bearer), key.folder, key.zstd, state);
     co_await run.Run();

@@ -27,6 +27,13 @@ uint64_t SlotsOf(const Member& worker) {
   return ExportsAtOnce(worker.heartbeat.memory_bytes(), worker.heartbeat.cores());
 }
 
+std::string WhatHoldsUp(const Member& worker, const pb::ExportProgress& told) {
+  const std::string& name = worker.heartbeat.name();
+  if (worker.heartbeat.disk_stalls()) return fmt::format("the disk of {}, which hangs", name);
+  if (!told.waiting_for().empty()) return fmt::format("{}, on {}", told.waiting_for(), name);
+  return fmt::format("the output folder or the records' holders to answer {}", name);
+}
+
 std::string WithDoubtOfSharing(std::string_view cause, std::string_view folder) {
   return fmt::format("{}; do all workers and coordinators share {}?", cause, folder);
 }
@@ -122,6 +129,7 @@ Task<> ExportRun::ProveShared() {
     if (fleet_.host.Now() > deadline) throw Error(ErrorKind::kUnavailable, "{}", cause);
     if (!told) fleet_.host.Log("export_unseen", "{}", cause);
     state_->takes_long = true;
+    state_->waiting_for = "another machine to see the folder";
     co_await fleet_.host.Sleep(kPauseBeforeRetry);
   }
 }
@@ -162,7 +170,7 @@ Task<bool> ExportRun::ProveWhole(const std::vector<uint64_t>& shards) {
 Task<> ExportRun::ForEachShard(Work work, const std::vector<uint64_t>& shards) {
   if (shards.empty()) co_return;
   state_->takes_long = true;
-  last_progress_ = fleet_.host.Now();
+  NoteProgress();
   const uint64_t first = fleet_.host.Random() >> 1;  // So that two attempts do not keep in step.
   ShardQueues queues;
   std::map<WorkerId, int64_t> held;
@@ -213,7 +221,7 @@ Task<> ExportRun::Delegate(Work work, uint64_t shard, WorkerId preferred) {
       --load.shards;
       state_->bytes_done -= std::exchange(progress.bytes, 0);
       if (asked.ok()) {
-        last_progress_ = fleet_.host.Now();
+        NoteProgress();
         state_->bytes_done += epoch_.layout->epoch().shards(shard).bytes();
         co_return;
       }
@@ -231,10 +239,14 @@ Task<> ExportRun::Delegate(Work work, uint64_t shard, WorkerId preferred) {
       }
     }
     RequireWillingWorker();
-    if (reads_->rebuilder.IsRebuilding(JobId(epoch_.job.id()))) last_progress_ = fleet_.host.Now();
+    if (reads_->rebuilder.IsRebuilding(JobId(epoch_.job.id()))) {
+      last_progress_ = fleet_.host.Now();
+      state_->waiting_for = "lost records to be rebuilt";
+    }
     const bool waits_its_turn =
         worker == nullptr &&
         std::ranges::any_of(loads_, [](const auto& on) { return on.second.shards > 0; });
+    if (!waits_its_turn) NoteWait(fmt::format("a worker that can go on ({})", cause));
     if (!waits_its_turn && fleet_.host.Now() - last_progress_ > kReadPatienceDefault) {
       throw Error(ErrorKind::kUnavailable, "the export stands still ({}); repeat it to go on",
                   cause);
@@ -256,19 +268,33 @@ Task<> ExportRun::Ask(const Member& worker, Work work, uint64_t shard, Progress&
   RpcClient::Call call = co_await fleet_.rpc.Open(worker.peer(), kWorkerPatience);
   co_await call->Send(request);
   pb::ExportProgress told;
-  for (Instant moved = fleet_.host.Now(); !told.done();) {
-    if (fleet_.host.Now() - moved > kWorkerPatience && worker.stuck()) {
+  for (Instant moved = fleet_.host.Now(), disk_answered = moved; !told.done();) {
+    if (!worker.heartbeat.disk_stalls()) disk_answered = fleet_.host.Now();
+    // If no other disk is better, this one gets all the export's patience.
+    if (worker.stuck()
+            ? fleet_.host.Now() - moved > kWorkerPatience
+            : fleet_.host.Now() - std::max(moved, disk_answered) > kReadPatienceDefault) {
       throw Error(ErrorKind::kUnavailable, "its disk hangs");
     }
     co_await call->Receive(told);
     if (told.bytes() != progress.bytes) moved = fleet_.host.Now();
+    if (fleet_.host.Now() - moved > kExportStandstill) NoteWait(WhatHoldsUp(worker, told));
     state_->bytes_done += told.bytes() - std::exchange(progress.bytes, told.bytes());
     if (progress.bytes <= progress.bytes_most) continue;
     progress.bytes_most = progress.bytes;
-    last_progress_ = fleet_.host.Now();
+    NoteProgress();
   }
   call.Finish();
   state_->whole[shard] = work == Work::kRead ? stamps_[shard] : told.stamp();
+}
+
+void ExportRun::NoteProgress() {
+  last_progress_ = fleet_.host.Now();
+  state_->waiting_for.clear();
+}
+
+void ExportRun::NoteWait(std::string what) {
+  if (fleet_.host.Now() - last_progress_ > kExportStandstill) state_->waiting_for = std::move(what);
 }
 
 // Whether a file that was to be read is damaged, or is being repaired by another attempt. Throws if

@@ -23,6 +23,7 @@ struct ExportState {
   std::vector<uint64_t> whole;
   uint64_t bytes_done = 0;
   bool takes_long = false;  // It waits for its turn, or has found a shard to read or to write.
+  std::string waiting_for;  // For people, while nothing moves.
 };
 
 class ExportRun {
@@ -63,6 +64,8 @@ class ExportRun {
   Task<> Delegate(Work work, uint64_t shard, WorkerId preferred);
   Task<> Ask(const Member& worker, Work work, uint64_t shard, Progress& progress);
   Task<bool> IsFaultOfShard(Work work, uint64_t shard, Error fault);
+  void NoteProgress();
+  void NoteWait(std::string what);
   void RequireWillingWorker();
   [[nodiscard]] WorkerId HolderOf(uint64_t shard) const;
   [[nodiscard]] const Member* ChooseWorker(WorkerId preferred);
