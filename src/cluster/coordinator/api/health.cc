@@ -228,6 +228,8 @@ class Look {
           "datasets or epochs on the workers that the metadata does not know: {}. Restore a "
           "backup, or see `eshuf orphans`",
           forgotten);
+    } else {
+      co_await coordinator_->gatekeeper.RequireMetadata();
     }
   }
 
