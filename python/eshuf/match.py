@@ -12,7 +12,8 @@ Fields: TypeAlias = dict[str, Any]
 
 # A hash of the `request`, one of its `run` that leaves out exclusions, its datasets' `digests` by
 # their names, and the `fields` that replace its patterns and amounts. With `mixture`, it has the
-# names for each of the `patterns` in place of those fields. It is plain JSON.
+# names for each of the `patterns` in place of those fields, hashes of what is `excluded` by the
+# datasets' digests, and such hashes of `earlier` lists, each with its last epoch. It is plain JSON.
 Match: TypeAlias = dict[str, Any]
 
 _AMOUNTS = {"weights", "size", "records", "max_repeat"}  # These come down to repeats.

@@ -10,7 +10,7 @@ from eshuf.api import Api
 from eshuf.errors import NotFoundError, RefusedError
 from eshuf.match import Fields, Match, agreed, digests_in, is_pattern, request_key, require_own
 from eshuf.series import Series, mixture_of
-from eshuf.submitting import as_json, is_listed_as, union
+from eshuf.submitting import as_json, hash_of, union
 
 _FORESEEN_MAX = 10_000  # Epochs, for a function that has no last one.
 
@@ -58,6 +58,8 @@ class PhasedSeries(Series):
         self._jobs: dict[str, int] = {}  # With their epochs' numbers.
         self._awaited: set[str] = set()  # Excluded names that a later epoch has.
         self._knows_earlier_jobs = False
+        self._resumed: Match = {}
+        self._first: int | None = None  # The epoch that this process began with.
         self._must_have_matched = match is not None
         super().__init__(api, post, fields | {"exclude": None}, match)
 
@@ -83,11 +85,23 @@ class PhasedSeries(Series):
     def pin(self, match: Match) -> None:
         require_own(match, {"request": self._key})
         self._given, self._plans = match["patterns"], []
-        self._digests = dict(match["digests"])
+        self._digests, self._resumed = dict(match["digests"]), match
 
     def match_of(self, number: int) -> tuple[Match, bool]:
-        match = self._plan_of(number).match
+        self._first = number if self._first is None else self._first
+        plan = self._plan_of(number)
+        match = plan.match | {"excluded": self._hashes(plan), "earlier": self._earlier(plan)}
         return match, not match["patterns"].keys() <= self._given.keys()
+
+    def _hashes(self, plan: _Plan) -> Fields:
+        return {digest: hash_of(x) for digest, x in self._excluded_by_digest(plan).items() if x}
+
+    def _earlier(self, plan: _Plan) -> list[Fields]:
+        """The other exclusions that the run has had. It had shuffled one epoch ahead."""
+        earlier, before = list(self._resumed.get("earlier", ())), self._resumed.get("excluded")
+        if before not in (None, self._hashes(plan)):
+            earlier.append({"excluded": before, "last": (self._first or 0) + 1})
+        return earlier
 
     def submit(self, number: int) -> str:
         job = super().submit(number)
@@ -98,7 +112,9 @@ class PhasedSeries(Series):
         """The cluster counts each mixture's epochs separately, so it would keep these for good."""
         if self._fields.get("keep_last") is None:
             return []
-        if not self._knows_earlier_jobs:
+        # Jobs with earlier exclusions may have the numbers of this process's first epochs.
+        lasts = [each["last"] for each in self._earlier(self._plan_of(number))]
+        if not self._knows_earlier_jobs or number - 1 <= max(lasts, default=-2):
             self._jobs |= {x["job"]: x["epoch"] for x in self._listed() if self._is_own(x, number)}
             self._knows_earlier_jobs = True
         earlier = sorted({each for each in self._jobs.values() if each < number}, reverse=True)
@@ -124,12 +140,12 @@ class PhasedSeries(Series):
             mix = json.loads(self._api.call(f"/v1/jobs/{job['job']}/recipe"))["mix"]
         except RefusedError:  # It has failed, or is gone.
             return False
-        excluded = self._excluded_from(plan)
-        return "resting" not in mix and all(
-            "stops" not in source
-            and is_listed_as(excluded.get(name, []), source.get("excluded", []))
-            for name, source in zip(plan.preview["datasets"], mix["sources"], strict=True)
-        )
+        if "resting" in mix or any("stops" in source for source in mix["sources"]):
+            return False
+        own = [x["excluded"] for x in self._earlier(plan) if job["epoch"] <= x["last"]]
+        found = [hash_of(source.get("excluded", [])) for source in mix["sources"]]
+        digests = plan.preview["dataset_digests"]
+        return any(found == [*map(each.get, digests)] for each in [self._hashes(plan), *own])
 
     def _fields_for(self, number: int) -> Fields:
         plan = self._plan_of(number)
@@ -189,6 +205,10 @@ class PhasedSeries(Series):
 
     def _excluded_from(self, plan: _Plan) -> dict[str, list[int]]:
         """Exclusions go by the records, however an epoch names their dataset."""
+        lists, digests = self._excluded_by_digest(plan), digests_in(plan.preview).items()
+        return {name: lists[digest] for name, digest in digests if digest in lists}
+
+    def _excluded_by_digest(self, plan: _Plan) -> dict[str, list[int]]:
         by_digest: dict[str | None, list[list[int]]] = {}
         for name, numbers in self._excluded.items():
             if name not in self._digests and not is_pattern(name):
@@ -201,8 +221,7 @@ class PhasedSeries(Series):
                     "datasets"
                 )
             by_digest.setdefault(digest, []).append(numbers)
-        digests = digests_in(plan.preview).items()
-        return {name: union(*by_digest[digest]) for name, digest in digests if digest in by_digest}
+        return {digest: union(*lists) for digest, lists in by_digest.items() if digest}
 
     def _may_come(self, name: str) -> bool:
         """Whether `datasets` or any epoch has this dataset's records, or else its very name."""
