@@ -11,5 +11,10 @@ was not made for an old bookmark.
 **Fix.** An old bookmark goes on counting passes. A second folder after one with several passes ends the guess. Within the first folder it is still
 open, since both kinds of run make the same calls.
 
-**Test.** `test_a_bookmark_counts_the_epochs_of_folders_that_are_numbered_from_one`, `test_a_bookmark_of_0_4_0_goes_on_counting_passes`, and
-`test_a_bookmark_names_a_first_folder_whose_epoch_is_not_0`, which is expected to fail.
+**Second fix.** Within the first folder, no guess is needed. The lower of the two numbers is right for both kinds of run: one that counts folders
+gets its first one, and one that counts passes goes through empty ones up to its own. The second folder then shows what the run counts. It also
+shows folders in another order than their numbers, which had been taken for epochs.
+
+**Cost.** A run over folders from 1 on, whose passes begin at 0 in each, is told 0 in its first pass. It needs the `max(1, bookmark.epoch)` that its first start needs.
+
+**Test.** `test_a_bookmark_resumes_whether_a_run_counts_folders_or_passes` and `test_a_run_resumes_twice_after_a_bookmark_of_0_4_0`, which resume from every step.

@@ -13,3 +13,19 @@ have repeated a pass.
 
 **Cost.** A program that counted passes by `bookmark.epoch` now goes through empty ones first, unless it reads `pass_number`. A bookmark
 of 0.4.0 with a numbered pass never held its epoch's number, and still gives that of the pass.
+
+## The bookmarks of 0.4.0
+
+The epoch's number cannot be had from such a bookmark: it has only hashes, which cover the shards' checksums too.
+
+| option | outcome |
+|---|---|
+| `bookmark.epoch` raises | It refuses the common run, whose passes have their epochs' numbers, and whose bookmark has the same keys. |
+| It gives 0, and the epochs before the saved one are empty | The common run would shuffle all its old epochs again, and need folders that are gone. |
+| **It gives the pass, and what follows is checked** | Chosen. |
+
+Another epoch's loader was always refused, and the error now says what to do. `Client.epochs` refuses an empty range while such a bookmark waits. Once the
+right epoch is given by hand, its earlier passes are empty.
+
+A run over folders whose range is empty calls nothing more, like a program that loads a checkpoint only to evaluate it. There is no call to raise from,
+so the bookmark logs an error as it ends. The exit status stays 0. `test_a_bookmark_of_0_4_0_with_a_numbered_pass_names_its_epoch` is still expected to fail.

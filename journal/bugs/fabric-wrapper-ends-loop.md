@@ -16,6 +16,17 @@ need. The loader's state is right either way.
 
 ## Later
 
-A review (by a model) counted this as a bug. If the loader was saved, numbered or in a series, the next loop over any loader now raises an error, unless a state was loaded in between. Its test is
-`test_a_loop_that_fabrics_wrapper_ended_at_an_error_is_reported_by_the_next`. A program's last loop still ends short, which
-`tests/open/test_open_loaders.py` shows.
+A review (by a model) counted this as a bug. At first, the next loop over any loader reported it. That left a program's last loop short, and
+any loop whose error never passed through eshuf, such as one from a plain loader's `collate_fn`.
+
+| option | outcome |
+|---|---|
+| Refuse the wrapper | It breaks every program that uses it and catches nothing. |
+| Raise an error that `except Exception` does not catch | It ends a program that leaves a failed validation on purpose. |
+| Report at the end of the process | The records are lost by then, and an exit handler cannot fail the process. |
+| **Give Fabric's wrapper another `__iter__`, for loaders of an `EpochDataset`** | Chosen. It is exact, since a `map` outlives an error. |
+
+**Cost.** The package replaces a method of another library again, and knows two of Fabric's private names. It does not import Fabric, so a program that
+imports Lightning only after it has made its loader is refused.
+
+**Test.** `test_a_loop_goes_on_after_an_error_with_or_without_fabrics_wrapper` and the two after it.

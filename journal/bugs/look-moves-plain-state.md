@@ -23,3 +23,15 @@ A review (by a model) counted this as a bug, and found that a look after `load_s
 do differ: a look has given one batch. So a look that has ended hands the place back, and while one is kept, the save itself is refused. A
 loaded state lasts until a loop's second batch. Where a look could also be a pass of one step, the next loop is refused, which such a
 program avoids by numbering its passes. The tests are those named `test_a_look_*`, and `tests/trainers/test_combinations.py`.
+
+## A look after a resume at the end of a pass
+
+With one batch left, a look used the state up, and the loop then repeated the epoch. A `for` differs from it in one call: it asks for another batch. So a loop that
+takes the last batch from a loaded state, and is dropped with no such call, no save and no other iterator, makes the next unnumbered loop an error.
+That also refuses a run that counts its steps with `islice`, resumes with one left, and numbers no passes. It makes the very calls of the look.
+
+Two looks remain for which no fix is possible. With no batch left, `next(iter(loader), None)` makes the calls of the empty `for` that the manual describes. And a look whose iterator
+is kept makes those of a run that calls `next` once for each step. In both, the manual of 0.4.0 says that the next loop is whole, and warns of such a look.
+Both need a folder, no numbers, and a look that the run which saved did not take.
+
+The tests are those named `test_a_look_that_only_the_resume_takes_*`.

@@ -38,3 +38,13 @@ state from after a loop would close that with less code, but it would stop the c
 A second pass by a new loader is now refused when it is saved, which an evaluation never is. An `EpochLoader` also
 refuses an unnumbered second pass outside `epochs`, where only the resume did. A run that dies between its first save and its second pass is still
 open. Both of its runs make exactly the calls of the manual's loop, which must get the empty pass, so no loader can serve both.
+
+## What the other epochs show
+
+One epoch cannot tell the two programs apart, but the others of its series can. If an earlier epoch's only loader has made two unnumbered passes, the saved
+place says so, and its resume is refused before the first batch. If a later epoch's does so after a resume with an empty loop, that loop raises an error, late but not never.
+A second loader on the epoch may be an evaluation that is used twice, so then nothing is concluded.
+
+**No fix is possible for the rest.** Let a run of one pass and a run of two each make their first loop, save, and be killed. They have made the same calls, so their
+checkpoints are equal. Each resumes by opening that epoch, loading the state, making one loop and asking for the next epoch. The manual of 0.4.0 promises the
+first an empty loop and no error, so the second gets the same. That remains for a run in which no other epoch shows its second pass.

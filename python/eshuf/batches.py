@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Mapping
 from dataclasses import replace
-from typing import Any, Literal, get_args
+from typing import Any, Literal, TypedDict, get_args
 
 from eshuf.comparison import Comparison
 from eshuf.never_short import NeverShort
@@ -12,6 +12,14 @@ from eshuf.samples import Batch, Samples
 from eshuf.world import Rank, lacks_store, members_of, place_in_environment, place_in_process_group
 
 Tail = Literal["drop", "pad", "short"]
+
+
+class Division(TypedDict, total=False):
+    """The arguments of `Batches` that say whose slices it gives."""
+
+    rank: int | None
+    ranks: int | None
+    group: Any
 
 
 class Batches:

@@ -17,6 +17,7 @@ from eshuf.cluster_epoch import ClusterEpoch, Reshuffle, Summary
 from eshuf.epoch import Epoch, Origin, holds_parquet, holds_tokens
 from eshuf.errors import EshufError, NotFoundError, QuotaError, RefusedError
 from eshuf.match import Fields, Match, find_match, has_pattern, pinned, require_same_records
+from eshuf.passes import LACKS_EPOCH, Habits, lacking_epoch
 from eshuf.phases import Mixtures, PhasedSeries
 from eshuf.prefetch import start
 from eshuf.series import Series
@@ -207,12 +208,15 @@ class Client:
         fields = as_json({"datasets": datasets, "seed": seed_text(seed), **options})
         upcoming = (whole_number(x, "an epoch's number") for x in in_order(numbers, "numbers"))
         if (number := next(upcoming, None)) is None:
+            if lacking_epoch:
+                raise ValueError(f"there is no epoch to resume in. {LACKS_EPOCH}")
             return
         if mixture is None:
             series = Series(self._api, self._post_job, fields, match)
         else:
             series = PhasedSeries(self._api, self._post_job, fields, match, mixture)
         last: Job | None = None
+        habits = Habits()
         while number is not None:
             job, epoch = self._open_in_series(series, number)
             if mixture is not None:
@@ -225,11 +229,12 @@ class Client:
                     if not ("keep_last" in options and last and last._is_removed()):
                         series.submit(number)
             last = job
-            epoch.is_in_series = True
+            epoch.is_in_series, epoch.passes.habits = True, habits
             try:
                 yield epoch
             finally:
                 epoch.is_in_series = False
+            epoch.passes.check_nothing_is_owed()
 
     def _open_in_series(self, series: Series, number: int) -> tuple[Job, Epoch]:
         """The job may expire at any time, or another run with the same seed may push it out."""

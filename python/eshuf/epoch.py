@@ -17,6 +17,7 @@ from eshuf.formats import Format, has_header, header_for, make_format, trailer_b
 from eshuf.lookup import Lookup
 from eshuf.match import Match, are_of_one_run
 from eshuf.never_short import NeverShort
+from eshuf.passes import Passes
 from eshuf.place import Place
 from eshuf.records_crc import records_crc
 from eshuf.runs import Runs
@@ -76,6 +77,7 @@ class Epoch(ABC):
 
     def __init__(self, manifest: bytes, place: str) -> None:
         self._place = place
+        self.passes = Passes()
         try:
             fields = json.loads(manifest)
             if fields["version"] != 1:
@@ -128,15 +130,11 @@ class Epoch(ABC):
         becomes the epoch of those, and so do the run's later epochs."""
         saved, own = place.match, self._origin
         if own and saved and saved != own.match and are_of_one_run(saved, own.match):
-            self.__dict__ = own.reopen(saved).__dict__ | {"is_in_series": self.is_in_series}
+            kept = {"is_in_series": self.is_in_series, "passes": self.passes}
+            self.__dict__ = own.reopen(saved).__dict__ | kept
 
     def describe(self) -> str:
         return f"epoch {self.number} of the seed {self.seed!r} ({len(self)} records)"
-
-    @property
-    def root(self) -> object:
-        """The epoch itself, also for the samples that are made from it."""
-        return self
 
     @property
     def is_own_match(self) -> bool:

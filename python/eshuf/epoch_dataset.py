@@ -1,17 +1,18 @@
 """An epoch as a PyTorch dataset of batches."""
 
+import itertools
 import operator
 import os
 import uuid
 import weakref
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import partial
-from typing import Any
+from typing import Any, Unpack
 
 from torch.utils.data import IterableDataset, get_worker_info
 
 from eshuf import loader_workers, under_accelerate, under_fabric, under_lightning
-from eshuf.batches import Batches, Tail
+from eshuf.batches import Batches, Division, Tail
 from eshuf.callers import is_called_from
 from eshuf.comparison import WorkersComparison
 from eshuf.never_short import NeverShort
@@ -30,19 +31,10 @@ class EpochDataset(IterableDataset[Batch]):
     """
 
     def __init__(
-        self,
-        epoch: Samples,
-        global_batch_size: int,
-        *,
-        tail: Tail,
-        rank: int | None = None,
-        ranks: int | None = None,
-        group: Any = None,  # noqa: ANN401
+        self, epoch: Samples, global_batch_size: int, *, tail: Tail, **division: Unpack[Division]
     ) -> None:
-        self.batches = Batches(
-            epoch, global_batch_size, tail=tail, rank=rank, ranks=ranks, group=group
-        )
-        self._is_given_rank = rank is not None
+        self.batches = Batches(epoch, global_batch_size, tail=tail, **division)
+        self._is_given_rank = division.get("rank") is not None
         self._followed = False  # A Bookmark follows an EpochLoader of it.
         self._loaded_elsewhere: Position | None = None
         self._position = Position(self.batches)  # Of this process's loops.
@@ -56,6 +48,7 @@ class EpochDataset(IterableDataset[Batch]):
     def _enlist(self) -> None:
         self._name = uuid.uuid4()
         _datasets[self._name] = self
+        under_fabric.adapt(reads_dataset)
 
     def __getstate__(self) -> dict[str, Any]:
         """A spawned loader worker cannot see who started it."""
@@ -113,9 +106,8 @@ class EpochDataset(IterableDataset[Batch]):
                     start += self.batches.global_batch_size
                     yield batch
                     self._position.before_batch(cursor)
-            except Exception as error:
+            except Exception:
                 self._position.after_failure(cursor)
-                under_fabric.note_error(self._position, error)
                 raise
 
     def _before_workers_loop(self, rank: Rank, loader_id: int) -> None:
@@ -163,12 +155,25 @@ class EpochDataset(IterableDataset[Batch]):
         return {**(self._position.save() if is_binding else place).saved()}
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
-        under_fabric.after_load()
         if "turns" in state:
             self._turns = Turns(self.batches, state)
         else:
             self._position.load(Place.read(state))
             self._read_elsewhere, self._prepared = False, None
+
+
+def holds_dataset(holder: object, depth: int = 4) -> bool:
+    """Whether an `EpochDataset` is among the parts of a loader or a wrapper."""
+    if isinstance(holder, EpochDataset) or depth == 0:
+        return isinstance(holder, EpochDataset)
+    parts = holder if isinstance(holder, list | tuple) else getattr(holder, "__dict__", {}).values()
+    some = itertools.islice(parts, 32)
+    return any(holds_dataset(each, depth - 1) for each in some if isinstance(each, Iterable))
+
+
+def reads_dataset(loader: object) -> bool:
+    dataset = getattr(loader, "dataset", None)
+    return isinstance(dataset, IterableDataset) and holds_dataset(dataset)
 
 
 _datasets = weakref.WeakValueDictionary[uuid.UUID, EpochDataset]()

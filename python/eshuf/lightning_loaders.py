@@ -3,14 +3,13 @@
 import copy
 import importlib
 import importlib.util
-import itertools
-from collections.abc import Iterable
 from dataclasses import replace
 from fractions import Fraction
 from typing import Any
 
 from torch.utils.data import DataLoader
 
+from eshuf.epoch_dataset import EpochDataset, holds_dataset
 from eshuf.lightning_checkpoint import (
     Progress,
     Saved,
@@ -18,7 +17,6 @@ from eshuf.lightning_checkpoint import (
 from eshuf.loader_workers import consumed_in
 from eshuf.place import Place, places_in
 from eshuf.position import Position
-from eshuf.torch import EpochDataset
 from eshuf.under_lightning import NOT_FOLLOWED, keeps_its_own, position_of
 
 # Lightning comes under two names, and each takes only its own callbacks.
@@ -73,20 +71,11 @@ def _state(position: Position, consumed: int) -> Saved:
     return {**position.batches.state(consumed), "size": position.batches.global_batch_size}
 
 
-def _holds_dataset(loader: Any, depth: int = 4) -> bool:
-    """Nothing else would show one that is read by a thread, or by workers from before the `fit`."""
-    if isinstance(loader, EpochDataset) or depth == 0:
-        return isinstance(loader, EpochDataset)
-    is_list = isinstance(loader, list | tuple)
-    parts = itertools.islice(loader if is_list else getattr(loader, "__dict__", {}).values(), 32)
-    return any(_holds_dataset(each, depth - 1) for each in parts if isinstance(each, Iterable))
-
-
 def begin_epoch(trainer: Any) -> list[Saved]:
     """The states at its beginning."""
     for loader in _loaders(trainer):
         is_stateful = isinstance(loader, DataLoader) and keeps_its_own(loader)
-        if not position_of(loader) and not is_stateful and _holds_dataset(loader):
+        if not position_of(loader) and not is_stateful and holds_dataset(loader):
             raise RuntimeError(NOT_FOLLOWED)
     release(trainer)
     return [_state(each, each.start()) for each in followed(trainer)]
@@ -154,7 +143,7 @@ def _resume_stateful(trainer: Any, place: Progress) -> None:
         if _length(loader) != saved["length"]:
             raise RuntimeError(_OTHER_SIZES)
     is_ahead = trainer.num_training_batches == float("inf")
-    if is_ahead and any(map(_holds_dataset, _loaders(trainer))):
+    if is_ahead and any(map(holds_dataset, _loaders(trainer))):
         raise RuntimeError(OUT_OF_STEP)
     for position in (each.dataset._position for each in _stateful_of_epochs(trainer)):
         if position.unbegun:

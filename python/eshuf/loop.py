@@ -147,10 +147,9 @@ class Loop(Iterator[Any]):
                 batch.reraise()
         except StopIteration as error:
             raise RuntimeError(f"StopIteration was raised for the batch at {start}") from error
-        except Exception as error:
+        except Exception:
             position.after_failure(self._cursor)
             self._comparison.after_failure()
-            under_fabric.note_error(position, error)
             raise
         position.pass_batch(self._cursor, start)
         self._end.note_batch(position.batches, start)

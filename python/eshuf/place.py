@@ -27,9 +27,10 @@ class Place:
     match: Match | None = None
     pass_number: int | None = None  # From `set_epoch`.
     first_pass: int | None = None  # The lowest such number in this epoch.
+    changes_loaders: bool = False  # That pass had another loader.
     consumed: int = 0
     ended: bool = False  # The loop over this pass was over.
-    reused: bool = False  # A whole pass had come before it.
+    reused: bool = False  # A whole pass had come before it, or an earlier epoch had two.
     looked: bool = False  # A loop had been left after one batch.
 
     def saved(self) -> State:

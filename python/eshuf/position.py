@@ -7,6 +7,7 @@ from dataclasses import dataclass, replace
 from typing import Any
 
 from eshuf.batches import Batches
+from eshuf.passes import Passes
 from eshuf.place import Place
 
 _NUMBER_THE_PASSES = "call an EpochLoader's set_epoch with a higher number before each pass"
@@ -32,9 +33,14 @@ _TWO_LOOPS = (
     "a loop is open, and the state would be that of another loop, from which it would resume in "
     f"the wrong place: {_OWN_LOADER}"
 )
-
-# The epochs of a series whose only pass has been saved as ended, by any loader.
-_done = weakref.WeakSet[object]()
+_GIVEN_AWAY = (
+    "the loaded state has this pass's number, and another loop has gone on from it, so this one "
+    "may repeat records: begin with the saved pass, and load the state into that pass's loader"
+)
+_LOST_PASS = (
+    "this run makes several passes over an epoch, so the empty loop with which it resumed may have "
+    f"left one out: resume with the next pass and load no state, and {_NUMBER_THE_PASSES}"
+)
 
 
 @dataclass(eq=False)
@@ -46,6 +52,7 @@ class Cursor:
     pass_number: int | None = None
     is_saved: bool = False
     is_second: bool = False  # It began after its epoch was saved as done, so it must not train.
+    took_rest: bool = False  # One batch used a loaded place up, and it was not asked for more.
     fault: str | None = None  # Why it may not go on.
 
 
@@ -55,7 +62,6 @@ class Position:
         self.loops = 0  # Begun so far.
         self.kept_by_trainer = False  # Then no resume depends on `save`.
         self.has_bookmark = False
-        self.is_saved = False
         self.held: int | None = None  # Where a trainer wants the loops that are yet to be made.
         self.refusal: str | None = None  # Why no loop may begin before a state is loaded.
         self.unbegun = weakref.WeakSet[Cursor]()
@@ -85,19 +91,22 @@ class Position:
         loaded, own = self._loaded, self._place.pass_number
         if loaded is None or loaded.pass_number is None or own is None:
             return 0
-        by_epoch = self.has_bookmark or self.batches.epoch.is_in_series
-        repeats = by_epoch and loaded.first_pass is not None and loaded.first_pass <= own
+        first = loaded.first_pass
+        repeats = self._resumes_by_epoch() and first is not None and first <= own
         return loaded.pass_number - own if repeats or own > loaded.pass_number else 0
 
-    def trains(self) -> bool:
-        """As far as the program has shown."""
-        has_number = self._place.pass_number is not None or self.batches.epoch.is_in_series
-        return has_number or self.is_saved or self.has_bookmark
+    def _resumes_by_epoch(self) -> bool:
+        return self.has_bookmark or self.batches.epoch.is_in_series
+
+    @property
+    def _passes(self) -> Passes:
+        return self.batches.epoch.passes
 
     def go_on_after(self, other: "Position") -> None:
         """This loader makes the next pass over the same epoch."""
         self._place = replace(self._place, first_pass=other.place().first_pass)
         self.take_over(other)
+        self._passes.given_away = other._passes.given_away
 
     def start(self) -> int:
         """Of the next loop. A pass before the loaded one has nothing left."""
@@ -108,14 +117,18 @@ class Position:
     def place(self) -> Place:
         if self.loaded and self._latest is None:
             return self.batches.named(self.loaded)
-        return self.batches.named(replace(self._place, ended=self._has_ended()))
+        place, first = self._place, self._passes.first
+        if first is not None and place.first_pass is not None and first < place.first_pass:
+            place = replace(place, first_pass=first, changes_loaders=True)
+        reused = place.reused or self._passes.habits.repeats
+        return self.batches.named(replace(place, ended=self._has_ended(), reused=reused))
 
     def save(self) -> Place:
         """The place for a checkpoint. From now on, a loop is refused if a resume from that
         checkpoint could not repeat it."""
         if self.kept_by_trainer:
             self._pass_over_look()
-        place, latest, self.is_saved = self.place(), self._latest, True
+        place, latest = self.place(), self._latest
         if self.kept_by_trainer or latest is None:
             return place
         if latest.is_second:
@@ -128,8 +141,7 @@ class Position:
             each.fault = _TWO_LOOPS
         if place.ended:
             self._needs_number = _SECOND_PASS
-            if self._is_numbered_by_epoch():
-                _done.add(self.batches.epoch.root)
+            self._passes.is_done |= self._is_numbered_by_epoch()
         elif latest.given == 1 and not self.open_loops:
             self._needs_number = _SAVED_A_LOOK
         latest.is_saved = True
@@ -143,7 +155,9 @@ class Position:
         own = replace(place, pass_number=number, consumed=0)
         self._loaded, self._place, self._latest = place, own, None
         self.refusal, self._needs_number, self._tried = None, None, False
-        _done.discard(self.batches.epoch.root)
+        passes = self._passes
+        passes.owed, passes.given_away = place, None
+        passes.is_done = passes.has_skipped = False
 
     def end_loops(self) -> None:
         for each in [*self.open_loops]:
@@ -172,6 +186,7 @@ class Position:
         if number != before:
             self._enter_pass(number)
         self._pass_is_coming = True
+        self._take_owed()
 
     def _enter_pass(self, number: int | None) -> None:
         reused = self._place.reused or self._has_ended()
@@ -198,10 +213,11 @@ class Position:
         """Begins a loop, and gives its start."""
         start = cursor.consumed = self._begin() if cursor.consumed is None else cursor.consumed
         cursor.pass_number = self._place.pass_number
-        cursor.is_second = self._is_numbered_by_epoch() and self.batches.epoch.root in _done
+        cursor.is_second = self._is_numbered_by_epoch() and self._passes.is_done
         self.unbegun.discard(cursor)
         self.open_loops.add(cursor)
         self._pass_is_coming = False
+        self._note_pass(cursor.pass_number)
         if self._passes_to_loaded() <= 0:
             self._describe(cursor)
             self._loaded = self.loaded and replace(self.loaded, pass_number=cursor.pass_number)
@@ -214,7 +230,40 @@ class Position:
             if not cursor.fault and cursor.pass_number == self._place.pass_number:
                 self._after_loop(cursor)
 
+    def _note_pass(self, number: int | None) -> None:
+        """Tells the epoch's other loaders of a loop that begins."""
+        passes, loaded = self._passes, self._loaded
+        if number is not None and self.batches.epoch.is_in_series:
+            passes.first = number if passes.first is None else min(passes.first, number)
+        if self._passes_to_loaded() > 0:
+            passes.has_skipped = True
+        elif loaded:
+            passes.owed = None
+            # A state of 0.4.0 does not say whether its epoch has had a pass with this number.
+            is_lower = number is not None and number < (loaded.pass_number or 0)
+            if is_lower and loaded.first_pass is None and self._resumes_by_epoch():
+                passes.given_away = loaded.pass_number
+
+    def _take_owed(self) -> None:
+        """In a run with a loader for each pass, the place may have been loaded into another."""
+        owed = self._passes.owed if self._pass_is_coming and not self.has_bookmark else None
+        if owed and owed.changes_loaders and not self._loaded and self.batches.has(owed):
+            self.load(owed)
+            self._passes.given_away = owed.pass_number
+
+    def _note_reader(self) -> None:
+        """At a loop's second batch. Beside another loader, this one may just be evaluating."""
+        passes = self._passes
+        passes.readers.add(id(self))
+        is_unnumbered = self.batches.epoch.is_in_series and self._place.pass_number is None
+        if is_unnumbered and self._place.reused and len(passes.readers) == 1:
+            passes.habits.repeats = True
+            if passes.habits.resumed_after_loop:
+                raise RuntimeError(_LOST_PASS)
+
     def _after_loop(self, cursor: Cursor) -> None:
+        if cursor.took_rest and cursor is self._latest and not (cursor.is_saved or self.unbegun):
+            self._needs_number = _AFTER_ONE_BATCH
         if cursor.given == 1 and self.batches.count(cursor.consumed or 0) and not self.open_loops:
             self._place = replace(self._place, looked=True)
             self._needs_number = _SAVED_A_LOOK if cursor.is_saved else self._needs_number
@@ -235,6 +284,7 @@ class Position:
         if (held := self.held) is not None:
             self.held = held if self.batches.count(held) else None  # It may cycle.
             return held
+        self._take_owed()
         if fault := self.refusal or (not self.kept_by_trainer and self._doubt()):
             raise RuntimeError(fault)
         self.rewind()
@@ -246,7 +296,10 @@ class Position:
         number, by_epoch = self._place.pass_number, self._is_numbered_by_epoch()
         if self._needs_number:
             return self._needs_number
-        if (saved := self.loaded) is None or self._passes_to_loaded() > 0:
+        if (saved := self.loaded) is None:
+            is_gone = self._pass_is_coming and number == self._passes.given_away
+            return _GIVEN_AWAY if is_gone else None
+        if self._passes_to_loaded() > 0:
             return None
         left = self.batches.count(saved.consumed)
         is_clear = (number is not None and left > 0) or (by_epoch and left > 1)
@@ -254,6 +307,7 @@ class Position:
             return _AFTER_ONE_BATCH
         if saved.ended and not (saved.pass_number is not None and self._pass_is_coming):
             self.refusal = _BETWEEN_PASSES  # For the loop after the empty one.
+            self._passes.habits.resumed_after_loop |= by_epoch
             return None if by_epoch else _BETWEEN_PASSES
         # From a checkpoint of 0.4.0, torch.distributed.checkpoint loads no pass and no end.
         lacks_pass = number and saved.order and saved.epoch is None and saved.pass_number is None
@@ -279,6 +333,9 @@ class Position:
         """The loop is asked for a batch, which it may not have."""
         if cursor.fault:
             raise RuntimeError(cursor.fault)
+        cursor.took_rest = False
+        if cursor.given == 1 and not self.kept_by_trainer:
+            self._note_reader()
         if cursor.given or self.kept_by_trainer or self._is_whole_rest(cursor):
             self._use_up()
 
@@ -300,4 +357,5 @@ class Position:
         cursor.given += 1
         self._describe(cursor)
         if self._loaded and self._is_whole_rest(cursor) and not self._is_numbered_by_epoch():
+            cursor.took_rest = start > 0
             self._use_up()

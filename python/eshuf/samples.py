@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 from typing import Any, Protocol, TypeAlias
 
 from eshuf.match import Match
+from eshuf.passes import Passes
 from eshuf.place import Place
 from eshuf.runs import Runs
 
@@ -28,7 +29,7 @@ class Samples(Protocol):
     @property
     def is_in_series(self) -> bool: ...
     @property
-    def root(self) -> object: ...
+    def passes(self) -> Passes: ...
     def take_match_of(self, place: Place) -> None: ...
     def describe(self) -> str: ...
     def __len__(self) -> int: ...
@@ -67,8 +68,8 @@ class Derived(Samples):
         return self._base.is_in_series
 
     @property
-    def root(self) -> object:
-        return self._base.root
+    def passes(self) -> Passes:
+        return self._base.passes
 
     def take_match_of(self, place: Place) -> None:
         self._base.take_match_of(place)

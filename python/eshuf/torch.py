@@ -8,7 +8,7 @@ from torch.utils.data import DataLoader
 
 from eshuf import loader_workers, under_fabric, under_lightning
 from eshuf.bookmark import Bookmark
-from eshuf.epoch_dataset import EpochDataset
+from eshuf.epoch_dataset import EpochDataset, reads_dataset
 from eshuf.loop import Loop, Workers, unchanged
 from eshuf.place import Place
 from eshuf.position import Position
@@ -50,6 +50,7 @@ class EpochLoader(DataLoader[Any]):
         self._position = Position(dataset.batches)
         self._workers = Workers()
         dataset._has_epoch_loader = True
+        under_fabric.adapt(reads_dataset)
         self.sampler.set_epoch = self._position.rewind  # type: ignore[attr-defined]
 
     @property
@@ -98,4 +99,3 @@ class EpochLoader(DataLoader[Any]):
         self._position.load(place)
         self.dataset._position.unload()
         self._note_load()
-        under_fabric.after_load()

@@ -1,28 +1,45 @@
-"""Reports a loop that Fabric's wrapper has ended early.
+"""Lets a loop under Fabric go on after an error that the program catches.
 
-The wrapper is a generator, so after an error that the program catches, it says that the loop is
-over. The first code of eshuf to run after that is the next loop, over any loader.
+Fabric wraps a loader in a generator, and a generator that has raised says that its loop is over.
+Fabric has no hook for this, so its wrapper is given another `__iter__` for loaders of eshuf's data.
 """
 
+import sys
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import Any
+
 from eshuf.callers import is_called_from
-from eshuf.position import Position
 
-_errors: list[tuple[Position, str]] = []
-
-
-def note_error(position: Position, error: Exception) -> None:
-    if is_called_from("lightning.fabric.wrappers", "lightning_fabric.wrappers"):
-        _errors[:] = [(position, repr(error))]
+_MODULES = "lightning.fabric.wrappers", "lightning_fabric.wrappers"
+_adapted: set[str] = set()
 
 
-def after_load() -> None:
-    _errors.clear()
+def adapt(reads_eshuf: Callable[[Any], bool]) -> None:
+    """It does not import Fabric."""
+    for name in _unadapted():
+        _adapted.add(name)
+        _replace_iter(sys.modules[name], reads_eshuf)
+
+
+def _unadapted() -> list[str]:
+    return [name for name in _MODULES if name in sys.modules and name not in _adapted]
+
+
+def _replace_iter(module: Any, reads_eshuf: Callable[[Any], bool]) -> None:  # noqa: ANN401
+    def loop(wrapper: Any) -> Iterator[Any]:  # noqa: ANN401
+        if not reads_eshuf(loader := wrapper._dataloader):
+            return original(wrapper)
+        move = partial(module.move_data_to_device, device=wrapper.device)
+        return iter(loader) if wrapper.device is None else map(move, loader)
+
+    original: Callable[[Any], Iterator[Any]] = module._FabricDataLoader.__iter__
+    module._FabricDataLoader.__iter__ = loop
 
 
 def before_loop() -> None:
-    """A validation that fails is often left on purpose."""
-    if _errors and (last := _errors.pop())[0].trains():
+    if is_called_from(*_unadapted()):
         raise RuntimeError(
-            f"Fabric's wrapper left out the rest of the last loop after {last[1]}: load a "
-            "state to go on, or use fabric.to_device in the place of setup_dataloaders"
+            "Fabric's wrapper would end this loop at an error that is caught: import Lightning "
+            "before making the dataset, or use fabric.to_device in the place of setup_dataloaders"
         )

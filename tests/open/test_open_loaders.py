@@ -57,21 +57,6 @@ def test_a_look_within_the_loop_of_a_stateful_loaders_workers_leaves_its_state(d
             assert len([*second]) == 6
 
 
-@open_bug("the wrapper is a generator, and after its error no code of eshuf runs in that loop")
-def test_fabrics_wrapper_does_not_end_a_programs_last_loop_at_an_error(dataset):
-    from eshuf.torch import EpochLoader
-
-    fabric, calls = pytest.importorskip("lightning").Fabric(accelerator="cpu"), itertools.count()
-    loader = EpochLoader(dataset, lambda _: 1 / next(calls))
-    loop = iter(fabric.setup_dataloaders(loader))
-    with pytest.raises(ZeroDivisionError):
-        next(loop)
-    rest = [*loop]
-    loader.load_state_dict(dataset.batches.state(0))  # Or a later test's loop would report it.
-    with the_bug():
-        assert len(rest) == 9
-
-
 @open_bug("that release saved the number of the pass in the place of the epoch's")
 def test_a_bookmark_of_0_4_0_with_a_numbered_pass_names_its_epoch(dataset):
     from eshuf.torch import Bookmark
@@ -82,37 +67,17 @@ def test_a_bookmark_of_0_4_0_with_a_numbered_pass_names_its_epoch(dataset):
         assert bookmark.epoch == 0
 
 
-@open_bug("it makes the calls of a run that resumes with one step left, and then makes a new pass")
-def test_a_look_that_only_the_resume_takes_at_its_last_batch_repeats_nothing(dataset):
+@open_bug("it makes the calls of a run that takes the empty rest of its pass, and begins the next")
+def test_a_look_that_only_the_resume_takes_after_its_last_batch_repeats_nothing(dataset):
     from eshuf.torch import EpochLoader
 
-    (loader := EpochLoader(dataset)).load_state_dict(dataset.batches.state(9))
-    next(iter(loader))
+    (loader := EpochLoader(dataset)).load_state_dict(dataset.batches.state(10))
+    next(iter(loader), None)
     with contextlib.suppress(RuntimeError), the_bug():
-        assert len([*loader]) == 1
+        assert [*loader] == []
 
 
-@open_bug("a loader knows only its own passes, and takes a lower number for a new count")
-def test_a_resume_with_a_new_loader_for_each_pass_repeats_no_pass(cluster, name):
-    pytest.importorskip("torch")
-    from eshuf.torch import EpochDataset, EpochLoader
-
-    def states(saved=None):
-        for epoch in Client(cluster.url, cluster.token).epochs(name, [0], seed=1):
-            for number in range(2):
-                loader = EpochLoader(EpochDataset(epoch, 4, tail="short"))
-                if saved and number == 0:
-                    loader.load_state_dict(saved)
-                loader.set_epoch(number)
-                yield from [loader.state_dict() for _ in loader]
-
-    cluster.run("dataset", "add", name, "-", input=b"x\n" * 12)
-    saved = [*states()][3]
-    with contextlib.suppress(RuntimeError), the_bug():
-        assert len([*states(saved)]) == 2
-
-
-@open_bug("an epoch with other exclusions may be another run's, so it is not removed")
+@open_bug("without the run's match, an epoch with other exclusions may be another run's")
 def test_phases_remove_their_epochs_from_before_a_takedown(cluster, name):
     cluster.run("dataset", "add", name, "-", input=b"".join(b"%d\n" % x for x in range(100)))
     options = {"seed": name, "keep_last": 2, "mixture": [{"repeat": [x / 10]} for x in (1, 2, 3)]}
@@ -123,14 +88,3 @@ def test_phases_remove_their_epochs_from_before_a_takedown(cluster, name):
     assert {1, 2} <= {*left}
     with the_bug():
         assert sorted(left) == [1, 2]
-
-
-@open_bug("until a second folder comes, the run may be counting passes over this one")
-def test_a_bookmark_names_a_first_folder_whose_epoch_is_not_0(dataset, eshuf, tmp_path):
-    from eshuf.torch import Bookmark, EpochDataset, EpochLoader
-
-    eshuf.run("shuffle", tmp_path / "in.txt", "-o", tmp_path / "one", "--seed=1", "--epoch=1")
-    loader = EpochLoader(EpochDataset(open_folder(tmp_path / "one"), 1, tail="drop"))
-    (bookmark := Bookmark()).follow(loader).set_epoch(2)
-    with the_bug():
-        assert bookmark.epoch == 1

@@ -54,10 +54,3 @@ def _without_lightnings_patches():
                 delattr(kind, added)
             if method in members:
                 setattr(kind, method, members[method])
-
-
-@pytest.fixture(autouse=True)
-def _without_fabrics_errors():
-    yield
-    if under_fabric := sys.modules.get("eshuf.under_fabric"):
-        under_fabric.after_load()

@@ -1,7 +1,6 @@
 """Under Accelerate, a Bookmark keeps the place of the loader that trains, and of no other."""
 
 import itertools
-import json
 
 import pytest
 from training import (
@@ -272,15 +271,6 @@ def test_a_bookmark_counts_the_epochs_of_folders_that_are_numbered_from_one(epoc
         (loader := bookmark.follow(loader_of(epochs[number // 2]))).set_epoch(number)
         take(loader)
     assert bookmark.epoch == 2
-
-
-def test_a_bookmark_of_0_4_0_goes_on_counting_passes(epochs):
-    old = {"manifest": epochs[0].digest, "consumed": SIZE, "pass": 0, "epoch": 0}
-    (bookmark := Bookmark()).load_state_dict({"bookmark": json.dumps(old)})
-    for number in range(2):
-        (loader := bookmark.follow(loader_of(epochs[0]))).set_epoch(number)
-        assert take(loader) == 2 + number
-    assert bookmark.epoch == 1
 
 
 def go_back_as_a_rank(epochs, to):

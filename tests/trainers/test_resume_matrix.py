@@ -1,6 +1,9 @@
 """Under each framework, a loop that is stopped and resumed twice trains on each record once."""
 
 import itertools
+import os
+import subprocess
+import sys
 
 import pytest
 from training import (
@@ -161,16 +164,35 @@ def loop_after_an_error(loader):
     return [(0, x) for batch in loop for x in batch.tolist()]
 
 
-def test_a_loop_that_fabrics_wrapper_ended_at_an_error_is_reported_by_the_next(epochs):
-    loader = EpochLoader(EpochDataset(epochs[0], SIZE, tail="short"), refuse_first)
-    assert loop_after_an_error(loader) == order()[SIZE:COUNT]
+@pytest.mark.usefixtures("failed_loaders")
+def test_a_loop_goes_on_after_an_error_with_or_without_fabrics_wrapper(epochs):
+    loader = EpochLoader(dataset := EpochDataset(epochs[0], SIZE, tail="short"), refuse_first)
+    plain = torch.utils.data.DataLoader(dataset, None, collate_fn=refuse_first, num_workers=1)
+    wrap = lightning.Fabric(**devices()).setup_dataloaders
     with pytest.raises(OSError, match="a bad record"):  # As a validation, which may be left.
-        list(lightning.Fabric(**devices()).setup_dataloaders(loader))
-    assert len([*loader_of(epochs[1])]) == 3
-    loop_after_an_error(lightning.Fabric(**devices()).setup_dataloaders(loader))
-    loader.state_dict()
-    with pytest.raises(RuntimeError, match="left out the rest of the last loop"):
-        next(iter(loader_of(epochs[1])))
+        list(wrap(loader))
+    for each in loader, wrap(loader), wrap(loader, move_to_device=False), wrap(plain):
+        assert loop_after_an_error(each) == order()[SIZE:COUNT]
+
+
+def test_fabrics_wrapper_moves_each_batch_to_its_device(epochs, monkeypatch):
+    monkeypatch.setattr(lightning.Fabric, "device", torch.device("meta"))
+    loader = lightning.Fabric(**devices()).setup_dataloaders(loader_of(epochs[0]))
+    assert [batch.device.type for batch in loader] == ["meta"] * 3
+
+
+def test_a_fabric_that_was_imported_after_the_loader_was_made_is_refused(folders):
+    program = f"""
+import eshuf, eshuf.torch as ours
+loader = ours.EpochLoader(ours.EpochDataset(eshuf.open_folder({folders[0]!r}), 9, tail="drop"))
+import lightning
+next(iter(lightning.Fabric(accelerator="cpu").setup_dataloaders(loader)))
+"""
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
+    done = subprocess.run(
+        [sys.executable, "-c", program], env=environment, capture_output=True, check=False
+    )
+    assert b"import Lightning before" in done.stderr
 
 
 def test_a_second_pass_by_another_loader_is_refused_and_an_evaluation_is_not(series):
