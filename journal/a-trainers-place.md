@@ -36,7 +36,7 @@ forks. The line from the workers to their rank also replaced the flags in shared
 - A look within the first resumed batch was refused, and one after the last batch counted as a second pass.
 - torchdata keeps a look's iterator, so the look outlived the loop around it, and was what got saved.
 
-With workers, torchdata saves whichever iterator was made last, for any dataset, and persistent workers have only one. That is still open.
+With workers, torchdata saves whichever iterator was made last, for any dataset, and persistent workers have only one. That was [mended later](bugs/workers-cannot-tell-a-look.md).
 
 The whole test ran once, before a tester's finds were mended: 2,664 combinations, each resumed from every checkpoint, or from three if it had
 workers. Sixteen never ended, and are now left out: a look within the loop of a plain loader's persistent workers makes PyTorch begin that loop again.

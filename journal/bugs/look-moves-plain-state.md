@@ -35,3 +35,6 @@ is kept makes those of a run that calls `next` once for each step. In both, the 
 Both need a folder, no numbers, and a look that the run which saved did not take.
 
 The tests are those named `test_a_look_that_only_the_resume_takes_*`.
+
+A look after a pass had ended, followed by a save, made a resume repeat that pass. In a numbered pass, or within `epochs`, that save is now refused.
+The test is `test_a_look_after_the_end_of_a_pass_is_not_saved`.

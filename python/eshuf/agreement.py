@@ -16,6 +16,8 @@ from typing import Any, NamedTuple
 
 from eshuf.world import process_group, store_of_ranks
 
+_OPENING_SECONDS = 10  # By which a thread may be behind another of its process.
+
 
 class Claim(NamedTuple):
     """What a loop reads."""
@@ -32,10 +34,8 @@ class Turn:
 
     passes: int = 0
     resumes: int | None = 0  # In that pass. Unknown, if other ranks may have made fewer.
-    answer: str = ""
     has_failed: bool = False  # The latest read.
-    resumed: bool | None = None  # Whether one of these loops had a state, if there were any.
-    unproved: int = 0  # Loops since, which may have been looks.
+    is_unfinished: bool = False  # The latest loop, which began at its epoch's start.
 
 
 class _Membership:
@@ -44,24 +44,37 @@ class _Membership:
     def __init__(self, group: Any) -> None:  # noqa: ANN401
         self.group, self.process = weakref.ref(group), os.getpid()
         self.turns = defaultdict[str, Turn](Turn)
+        self.lists = defaultdict[str, dict[str, str]](dict)  # Of `agree_on_opened`, as far as read.
         self._rank, self._rounds = group.rank(), f"eshuf/{group.size()}/round"
         self._round: str | None = None
         self._joining = threading.Lock()
 
-    def compare(self, question: str, answer: str, words: str) -> None:
-        own, first = f"rank {self._rank} {words}", answer
+    def say(self, question: str, answer: str, words: str = "") -> tuple[str, str]:
+        """Returns the answer and the words of the first rank that has said any."""
+        first = f"{answer}\n{self.named(words)}"
         with contextlib.suppress(RuntimeError):  # The store ends with rank 0, which may be done.
-            store = store_of_ranks()
-            key = f"{self._join(store)}/{hashlib.sha256(question.encode()).hexdigest()}"
-            first = store.compare_set(key, "", f"{answer}\n{own}").decode()
+            first = store_of_ranks().compare_set(self._key(question), "", first).decode()
         theirs, _, their_words = first.partition("\n")
-        if theirs != answer:
-            raise ValueError(
-                f"{their_words}, and {own}. That would lose and repeat records: have all ranks "
-                "make the same loops in the same order, with the same datasets, seed, epoch, batch "
-                "size, tail and state, and give each its own rank. If they do not divide one "
-                "dataset, give each the `group` that does, or rank=0 and ranks=1"
-            )
+        return theirs, their_words
+
+    def is_said(self, question: str) -> bool:
+        with contextlib.suppress(RuntimeError):
+            return bool(store_of_ranks().check([self._key(question)]))
+        return False
+
+    def named(self, words: str) -> str:
+        return f"rank {self._rank} {words}"
+
+    def difference(self, their_words: str, words: str) -> ValueError:
+        return ValueError(
+            f"{their_words}, and {self.named(words)}. That would lose and repeat records: have all "
+            "ranks make the same loops in the same order, with the same datasets, seed, epoch, "
+            "batch size, tail and state, and give each its own rank. If they do not divide one "
+            "dataset, give each the `group` that does, or rank=0 and ranks=1"
+        )
+
+    def _key(self, question: str) -> str:
+        return f"{self._join(store_of_ranks())}/{hashlib.sha256(question.encode()).hexdigest()}"
 
     def _join(self, store: Any) -> str:  # noqa: ANN401
         """A prefix for this run's keys. torchrun keeps its store when it restarts the ranks, so
@@ -88,28 +101,74 @@ def _restarted_at() -> float:
 
 
 _membership: _Membership | None = None
+_opened: set[str] = set()  # The orders of the epochs that this process has cut into batches.
 
 
 def agree(question: str, answer: str, words: str) -> None:
     """Raises ValueError if another rank has answered otherwise."""
     if membership := _current():
-        membership.compare(question, answer, words)
+        theirs, their_words = membership.say(question, answer, words)
+        if theirs != answer:
+            raise membership.difference(their_words, words)
+
+
+def announce_loop(loops: str, claim: Claim) -> None:
+    """Before its first batch. Other ranks need not make a loop that this one has left early."""
+    if (membership := _current()) and (turn := membership.turns[loops]).is_unfinished:
+        left = f"{loops} {turn.passes} left"
+        for question in left, f"{left} for {claim.answer}":
+            membership.say(question, "yes")
+
+
+def _after_previews(membership: _Membership, loops: str, claim: Claim) -> Turn:
+    """This rank's turn, past any loops that another has left early for the one that is claimed."""
+    turn = membership.turns[loops]
+    if turn.resumes is None or (claim.start and turn.has_failed):
+        return turn
+    first, _ = membership.say(f"{loops} {turn.passes} {turn.resumes}", claim.answer, claim.words)
+    passes = turn.passes + 1
+    while first != claim.answer and membership.is_said(left := f"{loops} {passes} left"):
+        if membership.is_said(f"{left} for {claim.answer}"):
+            return Turn(passes)
+        passes += 1
+    return turn
 
 
 def agree_on_loop(loops: str, claim: Claim) -> None:
     """Raises ValueError if another rank's next loop among these `loops` was another."""
     if (membership := _current()) is None:
         return
-    turn = membership.turns[loops]
-    after = Turn(turn.passes + 1, 0, claim.answer)
+    turn = _after_previews(membership, loops, claim)
+    after = Turn(turn.passes + 1)
     if claim.start:
         resumes = None if turn.has_failed or turn.resumes is None else turn.resumes + 1
-        after = Turn(turn.passes, resumes, claim.answer)
+        after = Turn(turn.passes, resumes)
     membership.turns[loops] = after
     if None not in (turn.resumes, after.resumes):
         question = f"{loops} {turn.passes} {turn.resumes}"
         agree(question, claim.answer, claim.words)
         agree(f"{question} start", str(claim.start), f"begins after {claim.start} records")
+
+
+def note_opened(order: str) -> None:
+    _opened.add(order)
+
+
+def agree_on_opened(epochs: str, order: str, words: str) -> None:
+    """Adds an epoch to a list that the ranks share. Raises ValueError if no rank has read it yet,
+    while another has read one that this process does not even open."""
+    if (membership := _current()) is None:
+        return
+    note_opened(order)
+    listed = membership.lists[epochs]
+    while order not in listed:
+        theirs, their_words = membership.say(f"{epochs} {len(listed)}", order, words)
+        listed[theirs] = their_words
+    deadline = time.monotonic() + _OPENING_SECONDS
+    while listed[order] == membership.named(words) and (unknown := listed.keys() - _opened):
+        if threading.current_thread() is threading.main_thread() or time.monotonic() > deadline:
+            raise membership.difference(listed[unknown.pop()], words)
+        time.sleep(0.05)
 
 
 def turn_of(loops: str) -> Turn:

@@ -4,6 +4,7 @@ from collections.abc import Iterator, Mapping
 from dataclasses import replace
 from typing import Any, Literal, TypedDict, get_args
 
+from eshuf.agreement import note_opened
 from eshuf.comparison import Comparison
 from eshuf.never_short import NeverShort
 from eshuf.place import Place, State
@@ -58,7 +59,7 @@ class Batches:
         self._given = None if rank is None or ranks is None else Rank(rank, ranks)
         self._inherited: Rank | None = None
         self._checked(self._given or Rank(0, 1))
-        _ = epoch.order  # It may take a request, which `state` must not wait for.
+        note_opened(epoch.order)  # That may take a request, which `state` must not wait for.
 
     def __getstate__(self) -> dict[str, Any]:
         """A spawned loader worker is in no process group, so it is told its parent's place."""

@@ -1,9 +1,18 @@
 """When a rank compares its loops with those of the other ranks, and what it says of them."""
 
 import threading
-from typing import TYPE_CHECKING
+from collections import Counter
+from typing import TYPE_CHECKING, NamedTuple
 
-from eshuf.agreement import Claim, agree, agree_on_loop, turn_of
+from eshuf.agreement import (
+    Claim,
+    Turn,
+    agree,
+    agree_on_loop,
+    agree_on_opened,
+    announce_loop,
+    turn_of,
+)
 from eshuf.world import place_in_process_group
 
 if TYPE_CHECKING:
@@ -19,24 +28,24 @@ def _loops(batches: "Batches", kind: str) -> str:
     return f"{kind} {batches.members}"
 
 
-def _compare(batches: "Batches", kind: str, start: int, *, once: bool = False) -> str | None:
-    """How the other ranks' next loop of this `kind` differs, if it does. With `once`, a loop
-    like the one before it does not count."""
-    try:
-        if not _is_divided(batches) or (group := place_in_process_group()) is None:
-            return None
-        epoch, size, (rank, ranks) = batches.epoch, batches.global_batch_size, batches.rank()
-        cut = f"with tail={batches.tail!r} for {ranks} ranks in batches of {size}"
-        claim = Claim(f"{epoch.order} {cut}", f"has {epoch.describe()} {cut}", start)
-        if not once or turn_of(_loops(batches, kind)).answer != claim.answer:
-            agree_on_loop(_loops(batches, kind), claim)
-        if batches.members is None and ranks == group.ranks:  # Each has a slice of its own.
-            agree(
-                f"slice {rank} {epoch.order}", str(group.rank), f"reads the slices of rank {rank}"
-            )
-    except ValueError as error:
-        return str(error)
-    return None
+def _claim(batches: "Batches", start: int) -> Claim:
+    epoch, size, ranks = batches.epoch, batches.global_batch_size, batches.rank().ranks
+    cut = f"with tail={batches.tail!r} for {ranks} ranks in batches of {size}"
+    return Claim(f"{epoch.order} {cut}", f"has {epoch.describe()} {cut}", start)
+
+
+def _agree_on_slices(batches: "Batches") -> None:
+    (rank, ranks), group = batches.rank(), place_in_process_group()
+    if group and batches.members is None and ranks == group.ranks:  # Each has a slice of its own.
+        words = f"reads the slices of rank {rank}"
+        agree(f"slice {rank} {batches.epoch.order}", str(group.rank), words)
+
+
+def _agree_on_epoch(batches: "Batches", kind: str) -> None:
+    """For a loop that has no fixed place among the others."""
+    agree_on_opened(
+        _loops(batches, f"opened {kind}"), batches.epoch.order, _claim(batches, 0).words
+    )
 
 
 class Comparison:
@@ -44,77 +53,100 @@ class Comparison:
 
     def __init__(self, batches: "Batches", start: int) -> None:
         self._batches, self._start = batches, start
-        # Threads run in any order, so their loops meet only those over epochs of the same length.
-        in_order = threading.current_thread() is threading.main_thread()
-        self._kind = "loop" if in_order else f"thread {len(batches.epoch)}"
         self._is_made = self._has_failed = False
         self._fault: str | None = None
+        self._loops = ""
+        self._turn = Turn()
 
     def before_batch(self, number: int) -> None:
         """Call it before the loop gives the batch with this number, or ends."""
+        batches, left = self._batches, self._batches.count(self._start)
         if self._has_failed:
             self._note_read(has_failed=False)
-        if not self._is_made and (number or not self._batches.count(self._start)):
-            self._is_made, self._fault = True, _compare(self._batches, self._kind, self._start)
+        if not self._is_made and _is_divided(batches):
+            # Threads run in any order, so their loops are counted for each length of epoch.
+            in_order = threading.current_thread() is threading.main_thread()
+            self._loops = _loops(batches, "loop" if in_order else f"thread {len(batches.epoch)}")
+            announce_loop(self._loops, claim := _claim(batches, self._start))
+            if number or not left:
+                self._compare(claim, in_order=in_order)
         if self._fault:
             raise ValueError(self._fault)
+        self._turn.is_unfinished = number + 1 < left and not self._start
+
+    def _compare(self, claim: Claim, *, in_order: bool) -> None:
+        self._is_made = True
+        try:
+            agree_on_loop(self._loops, claim)
+            if not in_order:
+                _agree_on_epoch(self._batches, "threads")
+            _agree_on_slices(self._batches)
+        except ValueError as error:
+            self._fault = str(error)
+        self._turn = turn_of(self._loops)
 
     def after_failure(self) -> None:
         if self._is_made and not self._fault:
             self._note_read(has_failed=True)
 
     def _note_read(self, *, has_failed: bool) -> None:
-        self._has_failed = turn_of(_loops(self._batches, self._kind)).has_failed = has_failed
+        self._has_failed = turn_of(self._loops).has_failed = has_failed
 
 
-class WorkersComparison:
-    """Of the loops that other loaders' workers make over one dataset. When such a loop begins,
-    nothing tells it from a look at one batch, which a rank may take alone."""
+class Reading(NamedTuple):
+    """What a worker of another loader than `EpochLoader` has begun to read."""
 
-    def __init__(self, batches: "Batches") -> None:
-        self._batches = batches
-        self._faults: dict[str, str | None] = {}  # By the kind of loop.
+    batches: "Batches"
+    worker: int
+    start: int
 
-    def at_launch(self, *, is_wrapped: bool) -> None:
-        """Only an epoch's first loop counts here. Nothing says which datasets a wrapper holds, so
-        one that may be wrapped meets only those of its length."""
-        kind = f"wrapped {len(self._batches.epoch)}" if is_wrapped else "workers"
-        if kind not in self._faults and place_in_process_group():
-            self._faults[kind] = _compare(self._batches, kind, 0, once=True)
 
-    def at_start(self, worker: int, start: int | None, *, is_wrapped: bool) -> None:
-        """`start` is None unless the worker was given a state."""
-        self.at_launch(is_wrapped=is_wrapped)
-        for fault in filter(None, self._faults.values()):
-            raise ValueError(fault)
-        if not _is_divided(batches := self._batches):
+def compare_resume(reading: Reading) -> None:
+    """A worker that was given a state compares before its first batch."""
+    batches, worker, start = reading
+    if _is_divided(batches):
+        kind = f"worker {worker} {batches.epoch.order} {batches.global_batch_size}"
+        claim = Claim(str(start), f"has a loader worker that begins after {start} records", 0)
+        agree_on_loop(_loops(batches, kind), claim)
+
+
+class WrappedComparison:
+    """Of one loop whose workers read datasets inside a wrapper, at any time and in any order. They
+    add to `readings` before they give a batch of one."""
+
+    def __init__(self, readings: list[Reading]) -> None:
+        self._readings, self._compared = readings, 0
+        self._asked = Counter[str]()
+        self._number: int | None = None  # Among such loops.
+        self._fault: str | None = None
+
+    def before_batch(self, number: int) -> None:
+        while number and not self._fault and self._compared < len(self._readings):
+            self._compared += 1
+            try:
+                self._compare(*self._readings[self._compared - 1])
+            except ValueError as error:
+                self._fault = str(error)
+        if self._fault:
+            raise ValueError(self._fault)
+
+    def _compare(self, batches: "Batches", worker: int, start: int) -> None:
+        if not _is_divided(batches):
             return
-        if worker == 0:
-            turn_of(_loops(batches, self._long)).unproved += 1
-            first = turn_of(self._first)
-            is_first, first.resumed = first.resumed is None, first.resumed or bool(start)
-            if is_first and start:
-                agree(self._first, "resumes", "resumes from a state")
-        if start is not None:
-            kind = f"worker {worker} {batches.epoch.order} {batches.global_batch_size}"
-            claim = Claim(str(start), f"has a loader worker that begins after {start} records", 0)
-            agree_on_loop(_loops(batches, kind), claim)
+        if self._number is None:
+            turn = turn_of(_loops(batches, "wrapped"))
+            self._number = turn.passes = turn.passes + 1
+        epoch, claim = batches.epoch, _claim(batches, start)
+        loop = _loops(batches, f"wrapped {self._number} {worker}")
+        _agree_on_epoch(batches, f"wrapped {self._number}")
+        self._agree(f"{loop} {len(epoch)}", str(epoch.number), claim.words)
+        words = f"begins after {start} records and {claim.words}"
+        self._agree(f"{loop} {epoch.order}", f"{claim.answer} {start}", words)
+        _agree_on_slices(batches)
 
-    def when_long(self, start: int) -> None:
-        """The loop has gone further than workers read ahead, so it is no look. Such loops can be
-        counted alike on all ranks, until one has ended in doubt."""
-        if not _is_divided(self._batches):
-            return
-        if not turn_of(self._first).resumed:
-            agree(self._first, "begins", "begins after 0 records")
-        turn = turn_of(_loops(self._batches, self._long))
-        if turn.unproved == 1 and (fault := _compare(self._batches, self._long, start)):
-            raise ValueError(fault)
+    def _agree(self, question: str, answer: str, words: str) -> None:
+        self._asked[question] += 1
+        agree(f"{question} {self._asked[question]}", answer, words)
 
-    @property
-    def _long(self) -> str:
-        return f"long {len(self._batches.epoch)}"
-
-    @property
-    def _first(self) -> str:
-        return _loops(self._batches, f"first {self._batches.epoch.order}")
+    def after_failure(self) -> None:
+        """No rank can read on alone within a wrapper."""

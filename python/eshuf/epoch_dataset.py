@@ -1,8 +1,6 @@
 """An epoch as a PyTorch dataset of batches."""
 
 import itertools
-import operator
-import os
 import uuid
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -11,10 +9,10 @@ from typing import Any, Unpack
 
 from torch.utils.data import IterableDataset, get_worker_info
 
-from eshuf import loader_workers, under_accelerate, under_fabric, under_lightning
+from eshuf import loader_workers, other_loaders, under_accelerate, under_fabric, under_lightning
 from eshuf.batches import Batches, Division, Tail
 from eshuf.callers import is_called_from
-from eshuf.comparison import WorkersComparison
+from eshuf.comparison import Reading, compare_resume
 from eshuf.never_short import NeverShort
 from eshuf.place import Place
 from eshuf.position import Cursor, Position
@@ -41,8 +39,6 @@ class EpochDataset(IterableDataset[Batch]):
         self._read_elsewhere = False  # By workers or an EpochLoader, since the last load.
         self._prepared: Callable[[], Any] | None = None  # Accelerate's loader, of the latest loop.
         self._turns: Turns | None = None  # In a loader worker.
-        self._comparison = WorkersComparison(self.batches)
-        self._has_epoch_loader = False
         self._enlist()
 
     def _enlist(self) -> None:
@@ -52,13 +48,12 @@ class EpochDataset(IterableDataset[Batch]):
 
     def __getstate__(self) -> dict[str, Any]:
         """A spawned loader worker cannot see who started it."""
-        return self.__dict__ | {"_prepared": None, "launch": _present_launch()}
+        return self.__dict__ | {"_prepared": None, "launch": loader_workers.launch.get()}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
-        global _launch
         self.__dict__.update(state)
         if launch := self.__dict__.pop("launch"):
-            _launch = launch
+            loader_workers.launch.set(launch)
         else:
             self._enlist()
 
@@ -70,7 +65,7 @@ class EpochDataset(IterableDataset[Batch]):
         if get_worker_info():
             if not (self._turns and self._turns.resumes):
                 self._turns = Turns(self.batches)
-            return self._turns.read(_ChecksByRank(self))
+            return self._turns.read(self._check_in_worker)
         self._check_accelerate()
         if fault := under_lightning.fault_of_reader(self._position):
             raise fault
@@ -110,8 +105,16 @@ class EpochDataset(IterableDataset[Batch]):
                 self._position.after_failure(cursor)
                 raise
 
-    def _before_workers_loop(self, rank: Rank, loader_id: int) -> None:
-        """In the rank's process."""
+    def _check_in_worker(self, worker: int, start: int | None) -> bool:
+        self._check_accelerate()
+        if (launch := loader_workers.launch.get()) is None:
+            return False
+        if launch.fault:
+            raise launch.fault
+        rank = self.batches.rank()
+        return launch.ask(partial(_check_for_worker, self._name, launch.crew, rank, worker, start))
+
+    def _before_workers_loop(self, rank: Rank) -> None:
         self._check_accelerate()
         if self._position.loaded:
             raise RuntimeError(
@@ -124,7 +127,6 @@ class EpochDataset(IterableDataset[Batch]):
                 f"has since become rank {own.rank} of {own.ranks}: start the process group before "
                 "persistent workers, or use an EpochLoader"
             )
-        loader_workers.check_last_loop(loader_id, self.batches)
         self._read_elsewhere = True
 
     def _is_read_ahead(self) -> bool:
@@ -137,8 +139,8 @@ class EpochDataset(IterableDataset[Batch]):
 
     def state_dict(self) -> dict[str, Any]:
         """A `State`. In a loader worker it also says whose turn comes where."""
-        in_worker = get_worker_info()
-        fault = _launch.fault_of_state if in_worker and _launch else None
+        in_worker, launch = get_worker_info(), loader_workers.launch.get()
+        fault = launch.fault_of_state if in_worker and launch else None
         if fault := fault or under_accelerate.fault_of_state():
             raise fault
         if in_worker:
@@ -177,59 +179,17 @@ def reads_dataset(loader: object) -> bool:
 
 
 _datasets = weakref.WeakValueDictionary[uuid.UUID, EpochDataset]()
-_launch: loader_workers.Launch | None = None  # Of this process, if it is a loader worker.
+other_loaders.follow()
 
 
-class _ChecksByRank:
-    """Has the original of a worker's dataset make them, in the rank's process."""
-
-    def __init__(self, dataset: EpochDataset) -> None:
-        self._dataset = dataset
-
-    def at_start(self, worker: int, start: int | None) -> None:
-        own, info = self._dataset, get_worker_info()
-        own._check_accelerate()
-        if _launch is None:
-            return
-        if _launch.fault:
-            raise _launch.fault
-        self._ask("_before_workers_loop", own.batches.rank(), _launch.loader)
-        self._ask(
-            "_comparison.at_start", worker, start, is_wrapped=info and info.dataset is not own
-        )
-
-    def before_batch(self, worker: int, start: int, number: int) -> None:
-        if _launch and (worker, number) == (0, _launch.ahead + 1):
-            self._ask("_comparison.when_long", start)
-
-    def _ask(self, method: str, *arguments: object, **keywords: object) -> None:
-        if _launch:
-            _launch.ask(
-                partial(_call_original, self._dataset._name, method, *arguments, **keywords)
-            )
-
-
-def _call_original(name: uuid.UUID, method: str, *arguments: object, **keywords: object) -> None:
-    if (dataset := _datasets.get(name)) is not None:  # The worker may have made it.
-        operator.attrgetter(method)(dataset)(*arguments, **keywords)
-
-
-def _present_launch() -> loader_workers.Launch | None:
-    """Datasets are compared here, since workers of several loaders would ask in any order."""
-    if (loader := loader_workers.starting_loader()) is None:
-        return None
-    if isinstance(loader.dataset, EpochDataset):
-        loader.dataset._comparison.at_launch(is_wrapped=False)
-    else:
-        for dataset in [each for each in _datasets.values() if not each._has_epoch_loader]:
-            dataset._comparison.at_launch(is_wrapped=True)
-    return loader_workers.launch_of(loader)
-
-
-def _before_fork() -> None:
-    global _launch
-    if not get_worker_info():
-        _launch = _present_launch()
-
-
-os.register_at_fork(before=_before_fork)
+def _check_for_worker(
+    name: uuid.UUID, crew: uuid.UUID, rank: Rank, worker: int, start: int | None
+) -> bool:
+    """In the rank's process."""
+    if (dataset := _datasets.get(name)) is None:  # The worker has made it.
+        return False
+    dataset._before_workers_loop(rank)
+    reading = Reading(dataset.batches, worker, start or 0)
+    if start is not None:
+        compare_resume(reading)
+    return other_loaders.note_reading(crew, reading)

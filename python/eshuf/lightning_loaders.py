@@ -14,7 +14,7 @@ from eshuf.lightning_checkpoint import (
     Progress,
     Saved,
 )
-from eshuf.loader_workers import consumed_in
+from eshuf.other_loaders import consumed_in
 from eshuf.place import Place, places_in
 from eshuf.position import Position
 from eshuf.under_lightning import NOT_FOLLOWED, keeps_its_own, position_of

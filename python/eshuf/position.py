@@ -33,6 +33,10 @@ _TWO_LOOPS = (
     "a loop is open, and the state would be that of another loop, from which it would resume in "
     f"the wrong place: {_OWN_LOADER}"
 )
+_LOOK_AT_THE_END = (
+    "the state would be that of a loop of one batch after the pass had ended, and a resume from it "
+    f"would repeat the pass: {_OWN_LOADER}, or {_NUMBER_THE_PASSES}"
+)
 _GIVEN_AWAY = (
     "the loaded state has this pass's number, and another loop has gone on from it, so this one "
     "may repeat records: begin with the saved pass, and load the state into that pass's loader"
@@ -52,6 +56,7 @@ class Cursor:
     pass_number: int | None = None
     is_saved: bool = False
     is_second: bool = False  # It began after its epoch was saved as done, so it must not train.
+    follows_whole: bool = False  # A loop has ended before it, in a pass that is known as one.
     took_rest: bool = False  # One batch used a loaded place up, and it was not asked for more.
     fault: str | None = None  # Why it may not go on.
 
@@ -133,6 +138,8 @@ class Position:
             return place
         if latest.is_second:
             raise RuntimeError(_SECOND_PASS)
+        if latest.follows_whole and latest.given == 1 and not (self.open_loops or place.ended):
+            raise RuntimeError(_LOOK_AT_THE_END)
         trains = latest.given > 1 and latest in self.open_loops
         rivals = [each for each in self._other_loops() if each.consumed != place.consumed]
         if not trains and any(each.given > 1 for each in rivals):
@@ -211,6 +218,8 @@ class Position:
     @contextmanager
     def in_loop(self, cursor: Cursor) -> Iterator[int]:
         """Begins a loop, and gives its start."""
+        is_one_pass = self._place.pass_number is not None or self._is_numbered_by_epoch()
+        cursor.follows_whole = is_one_pass and self._has_ended()
         start = cursor.consumed = self._begin() if cursor.consumed is None else cursor.consumed
         cursor.pass_number = self._place.pass_number
         cursor.is_second = self._is_numbered_by_epoch() and self._passes.is_done

@@ -49,7 +49,6 @@ class EpochLoader(DataLoader[Any]):
             )
         self._position = Position(dataset.batches)
         self._workers = Workers()
-        dataset._has_epoch_loader = True
         under_fabric.adapt(reads_dataset)
         self.sampler.set_epoch = self._position.rewind  # type: ignore[attr-defined]
 

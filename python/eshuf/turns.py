@@ -1,21 +1,19 @@
 """The batches of one worker of a loader other than `EpochLoader`. Such workers take turns."""
 
-from collections.abc import Iterator, Mapping
-from typing import Any, Protocol
+from collections.abc import Callable, Iterator, Mapping
+from typing import Any, TypeAlias
 
 from torch.utils.data import get_worker_info
 
 from eshuf.batches import Batches
 from eshuf.callers import is_called_from
 from eshuf.never_short import NeverShort
+from eshuf.place import Place
 from eshuf.samples import Batch
 
-
-class Checks(Protocol):
-    """Of a worker's loop, which begins after `start` records, or has no state. Each may raise."""
-
-    def at_start(self, worker: int, start: int | None) -> None: ...
-    def before_batch(self, worker: int, start: int, number: int) -> None: ...
+# Is told which worker begins, and after how many records if it has a state. It raises, or says
+# whether the program has looked at a batch of this loader.
+Check: TypeAlias = Callable[[int, int | None], bool]
 
 
 class Turns:
@@ -26,6 +24,7 @@ class Turns:
         self._batches = batches
         self._worker, self._workers = (worker.id, worker.num_workers) if worker else (0, 0)
         self._consumed, self._next = 0, self._worker * size
+        self._looked = False
         self.resumes = state is not None  # Until it is read.
         if state is None:
             return
@@ -38,9 +37,10 @@ class Turns:
 
     def state(self) -> dict[str, Any]:
         turns = [self._workers, self._batches.global_batch_size]
-        return {**self._batches.state(self._consumed), "next": self._next, "turns": turns}
+        place = Place(consumed=min(self._consumed, len(self._batches.epoch)), looked=self._looked)
+        return {**self._batches.named(place).saved(), "next": self._next, "turns": turns}
 
-    def read(self, checks: Checks) -> Iterator[Batch]:
+    def read(self, check: Check) -> Iterator[Batch]:
         """An error here would end a persistent worker without a word, so it waits for the first
         batch, unless the worker is new and resumes."""
         resumes, self.resumes, fault = self.resumes, False, None
@@ -50,19 +50,18 @@ class Turns:
                     "Hugging Face's datasets gives each generator to one loader worker, which "
                     "would read only its own turns: use an EpochLoader, or at most one worker"
                 )
-            checks.at_start(self._worker, self._consumed if resumes else None)
+            self._looked = check(self._worker, self._consumed if resumes else None)
         except Exception as error:
             if resumes:
                 raise
             fault = error
-        return NeverShort(self._read(checks, fault))
+        return NeverShort(self._read(fault))
 
-    def _read(self, checks: Checks, fault: Exception | None) -> Iterator[Batch]:
+    def _read(self, fault: Exception | None) -> Iterator[Batch]:
         if fault:
             raise fault
-        size, start = self._batches.global_batch_size, self._consumed
-        for number, batch in enumerate(self._batches.read_alone(self._next, self._workers)):
-            checks.before_batch(self._worker, start, number)
+        size = self._batches.global_batch_size
+        for batch in self._batches.read_alone(self._next, self._workers):
             self._consumed = self._next + size
             self._next += self._workers * size
             yield batch

@@ -54,7 +54,7 @@ def before_measuring(position: Position) -> None:
             position.batches.epoch.take_match_of(Place.read(state))
 
 
-def fault_of_reader(position: Position | None) -> RuntimeError | None:
+def fault_of_reader(position: Position | None, *, is_stateful: bool = False) -> RuntimeError | None:
     """If Lightning begins a training loop whose place nobody keeps. A worker has no `position`."""
     combined = caller("CombinedLoader", *_PACKAGES)
     if combined is None or not getattr(caller("Trainer", *_PACKAGES), "training", False):
@@ -65,7 +65,8 @@ def fault_of_reader(position: Position | None) -> RuntimeError | None:
         return RuntimeError(_NO_CALLBACK)
     if position and position in map(position_of, combined.flattened):
         return None
-    if is_called_from("torchdata") and any(map(keeps_its_own, combined.flattened)):
+    is_stateful = is_stateful or is_called_from("torchdata")
+    if is_stateful and any(map(keeps_its_own, combined.flattened)):
         return None
     return RuntimeError(NOT_FOLLOWED)
 

@@ -1,7 +1,6 @@
 """Open bugs of the loaders for PyTorch."""
 
 import contextlib
-import itertools
 import json
 
 import pytest
@@ -42,19 +41,6 @@ def dataset(eshuf, tmp_path):
     source = write_records(tmp_path / "in.txt", [b"%d\n" % number for number in range(10)])
     eshuf.run("shuffle", source, "-o", tmp_path / "epoch", "--seed=1")
     return EpochDataset(open_folder(tmp_path / "epoch"), 1, tail="drop")
-
-
-@open_bug("torchdata saves the loader's latest iterator, and runs no code of eshuf as it does")
-@pytest.mark.filterwarnings("ignore")
-def test_a_look_within_the_loop_of_a_stateful_loaders_workers_leaves_its_state(dataset):
-    stateful = pytest.importorskip("torchdata.stateful_dataloader").StatefulDataLoader
-    first, second = (stateful(dataset, None, num_workers=1) for _ in range(2))
-    assert len([*itertools.islice(_loop := iter(first), 4)]) == 4
-    with contextlib.suppress(RuntimeError):
-        next(iter(first))
-        second.load_state_dict(first.state_dict())
-        with the_bug():
-            assert len([*second]) == 6
 
 
 @open_bug("that release saved the number of the pass in the place of the epoch's")

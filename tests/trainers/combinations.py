@@ -47,10 +47,6 @@ CHOICES = Combination(
 
 
 def can_be_written(c):
-    if c.loader == "stateful" and c.workers != "none" and c.look != "never":
-        return False  # That is a bug of tests/open/test_open_loaders.py.
-    if (c.loader, c.workers, c.look) == ("plain", "persistent", "in a loop"):
-        return False  # With any dataset, PyTorch then begins the loop again after each batch.
     if c.framework == "Lightning":
         return c.passes != "two numbered" and c.saver == "torch.save"
     if c.accumulation > 1 or c.loader in ("wrapped", "reads ahead", "beside stateful"):

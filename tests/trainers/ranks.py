@@ -5,12 +5,14 @@ import json
 import os
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import torch.distributed as dist
-from torch.utils.data import DataLoader
+from torch.utils.data import ChainDataset, DataLoader
 
 import eshuf
+from eshuf import agreement
 from eshuf.torch import EpochDataset, EpochLoader
 
 READERS = {
@@ -18,10 +20,17 @@ READERS = {
     "Batches": lambda dataset: dataset.batches.read(),
     "no workers": lambda dataset: DataLoader(dataset, None),
     "forked workers": lambda dataset: DataLoader(dataset, None, num_workers=1),
+    "wrapped": lambda dataset: DataLoader(ChainDataset([dataset]), None, num_workers=2),
     "spawned workers": lambda dataset: DataLoader(
         dataset, None, num_workers=1, multiprocessing_context="spawn"
     ),
 }
+
+
+class Wrapper(ChainDataset):
+    def __init__(self, dataset):
+        super().__init__([dataset])
+        self.state_dict, self.load_state_dict = dataset.state_dict, dataset.load_state_dict
 
 
 def dataset_of(folder, size=10, tail="short", **options):
@@ -66,7 +75,7 @@ def pairs(join, rank, folders, by_group):
 def alone_first(join, rank, look, own, shared):
     join()
     if rank == 0:
-        next(iter(EpochLoader(dataset_of(look))))
+        list(itertools.islice(EpochLoader(dataset_of(look)), 2))
         kept = EpochLoader(dataset_of(own))
         next(iter(kept))
         read(dataset_of(own, rank=0, ranks=1))
@@ -135,12 +144,13 @@ def unequal_and_sound(join, rank, folders, reader):
     return [*map(int, seen)]
 
 
-def one_stateful_state(join, rank, folder):
+def one_stateful_state(join, rank, folder, step=8, wrapped=False):
     from torchdata.stateful_dataloader import StatefulDataLoader
 
-    first, second = (StatefulDataLoader(dataset_of(folder), None, num_workers=1) for _ in range(2))
+    datasets = (Wrapper(dataset_of(folder)) if wrapped else dataset_of(folder) for _ in range(2))
+    first, second = (StatefulDataLoader(each, None, num_workers=1) for each in datasets)
     if rank == 0:
-        second.load_state_dict([first.state_dict() for _ in first][8])
+        second.load_state_dict([first.state_dict() for _ in first][step])
     join()
     return in_turn(lambda: len([*second]))
 
@@ -149,6 +159,31 @@ def in_threads(join, rank, folders):
     join()
     with ThreadPoolExecutor(1) as pool:
         return in_turn(lambda: [*pool.map(read, map(dataset_of, folders[rank]))])
+
+
+def in_racing_threads(join, rank, folders):
+    """Each rank has begun one folder before it opens the other, and they begin different ones."""
+    join()
+    with ThreadPoolExecutor(2) as pool:
+        first = pool.submit(read, dataset_of(folders[rank]), "Batches")
+        while not agreement._current().lists:
+            time.sleep(0.01)
+        dist.barrier()
+        second = pool.submit(read, dataset_of(folders[1 - rank]), "Batches")
+        return first.result() + second.result()
+
+
+def chained(join, rank, folders):
+    join()
+    loader = DataLoader(ChainDataset([*map(dataset_of, folders[rank])]), None, num_workers=1)
+    return in_turn(lambda: [int(record) for batch in loader for record in batch])
+
+
+def parts_of(join, rank, loops):
+    """Each is a folder, with the number of batches to take."""
+    join()
+    own = ((EpochLoader(dataset_of(folder)), count) for folder, count in loops[rank])
+    return in_turn(lambda: [len([*itertools.islice(*each)]) for each in own])
 
 
 def own_host(join, rank, hosts, reader):

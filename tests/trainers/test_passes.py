@@ -119,6 +119,18 @@ def test_a_look_that_only_the_resume_takes_at_its_last_batch_repeats_nothing(epo
     assert len([*loop]) == 3
 
 
+@pytest.mark.parametrize("numbered", [False, True])
+def test_a_look_after_the_end_of_a_pass_is_not_saved(series, numbered):
+    for epoch in series(0):
+        loader = loader_of(epoch)
+        if numbered:
+            loader.set_epoch(0)
+        list(loader)
+        next(iter(loader))
+        with pytest.raises(RuntimeError, match="would repeat the pass"):
+            loader.state_dict()
+
+
 # From `bookmark.epoch` to the folders and the numbers of the passes that a run makes.
 PLANS = {
     "passes over folder 0": lambda first: [(0, n) for n in range(first, 3)],

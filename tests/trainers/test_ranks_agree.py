@@ -87,7 +87,9 @@ def test_a_rank_that_goes_on_to_another_epoch_is_refused(store, kinds):
     assert "would lose and repeat records" in run(store, "own_folders", folders=own)[1]
 
 
-@pytest.mark.parametrize("reader", ["EpochLoader", "Batches", "forked workers", "spawned workers"])
+@pytest.mark.parametrize(
+    "reader", ["EpochLoader", "Batches", "forked workers", "spawned workers", "wrapped"]
+)
 def test_datasets_from_before_the_group_are_compared_when_they_are_read(store, kinds, reader):
     own = [kinds["first"], kinds["next"]]
     _, second = run(store, "made_before_the_group", folders=own, reader=reader)
@@ -100,6 +102,7 @@ def test_datasets_from_before_the_group_are_compared_when_they_are_read(store, k
         ([{"consumed": 30}, {}], "EpochLoader", "after 30 records, and rank 1 begins after 0"),
         ([{}, {"consumed": 100}], "no workers", "after 0 records, and rank 1 begins after 100"),
         ([{}, {"size": 12}], "EpochLoader", "in batches of 12"),
+        ([{}, {"size": 12}], "wrapped", "in batches of 12"),
         ([{}, {"tail": "drop"}], "EpochLoader", "tail='drop'"),
         ([{"rank": 0, "ranks": 2}] * 2, "forked workers", "rank 1 reads the slices of rank 0"),
     ],
@@ -121,7 +124,7 @@ def test_hosts_whose_copies_at_one_path_differ_in_size_are_refused(store, kinds,
     assert "(30 records)" in run(store, "own_host", hosts=tmp_path, reader=reader)[1]
 
 
-@pytest.mark.parametrize("reader", ["EpochLoader", "forked workers"])
+@pytest.mark.parametrize("reader", ["EpochLoader", "forked workers", "wrapped"])
 def test_ranks_with_different_copies_at_different_paths_are_refused(store, kinds, reader):
     own = [kinds["first"], kinds["validation"]]
     assert "(30 records)" in run(store, "made_before_the_group", folders=own, reader=reader)[1]
@@ -148,7 +151,7 @@ def test_the_workers_of_stateful_loaders_compare_their_starts(store, kinds):
     assert (first, "would lose and repeat records" in second) == (5, True)
 
 
-@pytest.mark.parametrize("reader", ["EpochLoader", "forked workers"])
+@pytest.mark.parametrize("reader", ["EpochLoader", "forked workers", "wrapped"])
 def test_a_look_or_a_second_try_on_one_rank_is_no_difference(store, kinds, reader):
     own = [kinds["first"], kinds["next"]]
     assert together(run(store, "unequal_and_sound", folders=own, reader=reader)) == sorted(ALL * 5)
@@ -157,6 +160,48 @@ def test_a_look_or_a_second_try_on_one_rank_is_no_difference(store, kinds, reade
 def test_a_stateful_loader_that_resumes_on_one_rank_only_is_refused(store, kinds):
     pytest.importorskip("torchdata")
     assert "rank 1 begins after 0" in run(store, "one_stateful_state", folder=kinds["first"])[1]
+
+
+@pytest.mark.parametrize("wrapped", [False, True])
+def test_a_rank_that_lacks_the_state_of_a_short_epoch_is_refused(store, kinds, wrapped):
+    pytest.importorskip("torchdata")
+    read = run(store, "one_stateful_state", folder=kinds["validation"], step=0, wrapped=wrapped)
+    assert "rank 1 begins after 0" in read[1]
+
+
+@pytest.mark.parametrize("reader", ["forked workers", "wrapped"])
+def test_a_rank_whose_plain_workers_read_a_short_epoch_again_is_refused(store, kinds, reader):
+    own = [kinds["validation"], kinds["first"], kinds["validation"]]
+    read = run(store, "after_a_loop", folders=own, consumed=[0, 0], reader=reader)
+    assert "would lose and repeat records" in read[1]
+
+
+def test_a_wrapper_may_read_two_datasets_in_different_turns(store, kinds):
+    both = [kinds["first"], kinds["validation"]]
+    assert together(run(store, "chained", folders=[both, both[::-1]])) == sorted(ALL + ALL[:30])
+
+
+def test_threads_that_read_copies_of_different_sizes_are_refused(store, kinds):
+    own = [[kinds["first"]], [kinds["validation"]]]
+    assert "(30 records)" in run(store, "in_threads", folders=own)[1]
+
+
+def test_a_thread_may_be_ahead_of_another_that_has_not_opened_its_dataset(store, kinds):
+    read = run(store, "in_racing_threads", folders=[kinds["first"], kinds["validation"]])
+    assert together(read) == sorted(ALL + ALL[:30])
+
+
+@pytest.mark.parametrize(
+    ("alone", "then", "is_sound"),
+    [([2, 3], "first", True), ([2, 10], "first", False), ([2], "other seed", False)],
+    ids=["two previews", "a whole loop", "no loop in common"],
+)
+def test_only_a_loop_that_was_left_for_a_common_one_may_be_made_alone(
+    store, kinds, alone, then, is_sound
+):
+    own = [*((kinds["next"], count) for count in alone), (kinds[then], 4)]
+    second = run(store, "parts_of", loops=[own, [(kinds["first"], 4)]])[1]
+    assert second == [4] if is_sound else "would lose and repeat records" in second
 
 
 def test_workers_are_checked_under_a_long_tmpdir(store, kinds, tmp_path):

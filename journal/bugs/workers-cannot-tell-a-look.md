@@ -1,0 +1,27 @@
+# Other loaders' workers could not tell a look from a loop
+
+**Found by** the generated test of combinations, and by an independent tester (a model).
+
+**How it showed.** After a look at one batch, a `StatefulDataLoader` with workers saved the look's place, and persistent workers began the loop around it again.
+A rank whose workers repeated an epoch, or lacked the state, got its error late, and in a short epoch none.
+
+**Cause.** Such a loader calls its dataset only in the workers. They read ahead, so a look and a loop over a short epoch make the same calls there. With persistent
+workers, a look and the loop around it even are the same object.
+
+| option | outcome |
+|---|---|
+| Guess in the workers, from how far they have read | The old way. It cannot work in an epoch that is shorter than they read ahead. |
+| Count every loop, looks too | It refuses a rank that looks alone, which the manual allows. |
+| Refuse a loop that begins while the last is unfinished | It refuses every validation that is cut short. |
+| **Wrap the loaders' `__iter__`, and torchdata's `state_dict`** | Chosen. Each loop has an iterator of its own in the rank's process, which counts its batches. |
+
+**Fix.** These loops are now compared as an `EpochLoader`'s are. A look hands torchdata's state back to the loop around it. A loop whose persistent workers have served
+another is refused, and so is its state. The hook at each fork, and the search of the stack for the loader, are gone.
+
+**Wrong guess.** The first draft let a look after a resume at the epoch's end pass. The generated test, which now has these combinations too, showed the epoch
+repeated. So the workers' states also say whether the run takes looks.
+
+**Test.** `tests/trainers/test_other_loaders.py`, `test_a_rank_whose_plain_workers_read_a_short_epoch_again_is_refused` and the one before it.
+
+**Cost.** The package replaces public methods of other libraries, which [it had stopped doing](../trainers-by-public-hooks.md). Any loader with workers and an iterable dataset gets the
+counting iterator, since only the workers know what a wrapper holds. It reads and sets the loaders' private `_iterator`. A subclass that calls no inherited `__iter__` is not followed.

@@ -1,0 +1,256 @@
+"""Follows the loops of a `DataLoader` or `StatefulDataLoader` whose workers read an `EpochDataset`.
+
+Such a loader calls no dataset in the trainer's process, and its workers read ahead, so they cannot
+tell a look at one batch from a loop. So `follow` wraps the loaders' `__iter__` and `state_dict`.
+"""
+
+import contextlib
+import functools
+import importlib
+import uuid
+import weakref
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+from typing import Any
+
+from torch.utils.data import DataLoader, IterableDataset
+
+from eshuf import loader_workers, under_accelerate, under_fabric, under_lightning
+from eshuf.batches import Batches
+from eshuf.comparison import Comparison, Reading, WrappedComparison
+from eshuf.place import places_in
+
+_OWN_LOADER = "look at batches with a dataset and loader of their own, or use an EpochLoader"
+_AFTER_THE_END = (
+    "this state is from after the loop's end, so StatefulDataLoader would repeat the epoch: go on "
+    "with the next epoch and load no state, or use an EpochLoader"
+)
+_AFTER_ONE_BATCH = (
+    "the last loop took at most one batch from the loaded state, and this one would repeat the "
+    f"epoch: {_OWN_LOADER}"
+)
+_SAVED_A_LOOK = (
+    "the state was saved after a loop of one batch, and a resume from it would skip a batch of "
+    f"this loop: {_OWN_LOADER}"
+)
+_TWO_LOOPS = f"the state would be that of another loop than the one that trains: {_OWN_LOADER}"
+_WORKERS_TAKEN = (
+    "another loop has taken this one's persistent workers, so it would repeat the epoch: "
+    f"{_OWN_LOADER}"
+)
+
+
+@dataclass(eq=False)
+class _Crew:
+    """The workers that a loader has started together, with what they read in their latest loop."""
+
+    readings: list[Reading] = field(default_factory=list)
+    state: Any = None  # The one that they were given, until a loop goes on from it.
+    looked: bool = False  # As in a `Place`. They put it into their states.
+
+
+@dataclass(eq=False)
+class _Progress:
+    """Of one loop. It outlasts the loop's iterator."""
+
+    readings: list[Reading]
+    state: Any  # From which it resumed.
+    given: int = 0  # Batches.
+    has_ended: bool = False
+    is_saved: bool = False  # After its first batch.
+    has_workers: bool = True
+
+    def start_in(self, batches: Batches) -> int:
+        steps = max(0, self.state.get("_steps_since_snapshot", 0)) if self.state else 0
+        return consumed_in(self.state, batches) + steps * batches.global_batch_size
+
+    def has_more(self) -> bool:
+        return any(x.count(self.start_in(x)) > self.given for x, *_ in [*self.readings])
+
+    def may_be_a_look(self, *, is_open: bool) -> bool:
+        """At an epoch's end, it is one only if it was dropped at once, or the run takes looks."""
+        looked = any(place.looked for place in places_in(self.state))
+        if self.has_ended or self.given > 1:
+            return looked and not self.given
+        return self.has_more() or looked or not (is_open or self.is_saved)
+
+    def has_resumed(self) -> bool:
+        return any(self.start_in(each.batches) for each in [*self.readings])
+
+
+class _Loops:
+    """Of one loader."""
+
+    def __init__(self) -> None:
+        self.crew = _Crew()
+        self.is_launched = False  # For the next loop.
+        self.latest: _Progress | None = None  # The loop that the loader's state is of.
+        self.open = weakref.WeakSet["_Loop"]()
+
+    def check_new_loop(self) -> None:
+        """Lightning may end an epoch after one batch, and its callback checks the place."""
+        if (last := self.latest) is None or under_lightning.callbacks:
+            return
+        if last.may_be_a_look(is_open=bool(self.open)):
+            if last.has_resumed():
+                raise RuntimeError(_AFTER_ONE_BATCH)
+            if last.given and last.has_more() and not self.open:
+                self.crew.looked = True
+                if last.is_saved:
+                    raise RuntimeError(_SAVED_A_LOOK)
+
+    def check_state(self) -> None:
+        if last := self.latest:
+            others = [each.progress for each in self.open if each.progress is not last]
+            has_rival = any(x.readings and x.given + x.has_resumed() > 1 for x in others)
+            if not last.has_workers or (last.given < 2 and has_rival):
+                raise RuntimeError(_TWO_LOOPS)
+            last.is_saved = last.given > 0
+
+
+_crews = weakref.WeakValueDictionary[uuid.UUID, _Crew]()
+_loops = weakref.WeakKeyDictionary[Any, _Loops]()
+
+
+class _Loop(Iterator[Any]):
+    """Stands in for the loader's own iterator."""
+
+    def __init__(self, loader: Any, source: Any, progress: _Progress) -> None:  # noqa: ANN401
+        self._loader, self._source, self.progress = loader, source, progress
+        self._loops = _loops[loader]
+        self._crew = self._loops.crew  # Whose workers may yet report.
+        self._comparison: Comparison | WrappedComparison = WrappedComparison(progress.readings)
+        if batches := _batches_of(loader):
+            self._comparison = Comparison(batches, progress.start_in(batches))
+
+    def __getattr__(self, name: str) -> Any:  # noqa: ANN401
+        return getattr(self._source, name)
+
+    def __next__(self) -> Any:  # noqa: ANN401
+        own = self.progress
+        if not own.has_workers and own.readings:
+            raise RuntimeError(_WORKERS_TAKEN)
+        self._comparison.before_batch(own.given)
+        self.take_state()
+        try:
+            batch = next(self._source)
+        except StopIteration:
+            own.has_ended = True
+            self._loops.open.discard(self)
+            self._comparison.before_batch(own.given + 1)
+            raise
+        except Exception:
+            self._comparison.after_failure()
+            raise
+        own.given += 1
+        return batch
+
+    def take_state(self) -> None:
+        """A StatefulDataLoader would save the iterator that it has made last."""
+        own, loops = self.progress, self._loops
+        if loops.latest is not own and self in loops.open and own.readings:
+            loops.latest = own
+            if self._loader._iterator is not None:
+                self._loader._iterator = self._source
+
+
+def _after_loop(loops: _Loops, progress: _Progress) -> None:
+    """A look hands the state back to the loop around it."""
+    if loops.latest is progress and progress.given < 2 and (others := [*loops.open]):
+        max(others, key=lambda each: each.progress.given).take_state()
+
+
+def _batches_of(loader: Any) -> Batches | None:  # noqa: ANN401
+    """Unless its dataset is wrapped."""
+    batches = getattr(loader.dataset, "__dict__", {}).get("batches")
+    return batches if isinstance(batches, Batches) else None
+
+
+def _is_followed(loader: Any) -> bool:  # noqa: ANN401
+    return bool(loader.num_workers) and isinstance(loader.dataset, IterableDataset)
+
+
+@contextlib.contextmanager
+def _launching(loader: Any) -> Iterator[None]:  # noqa: ANN401
+    """Around a call that needs workers for the loader's next loop."""
+    loops, is_stateful = _loops.setdefault(loader, _Loops()), hasattr(loader, "next_iter_state")
+    if loader._iterator is None and (is_stateful or loader.persistent_workers):
+        loops = _loops[loader] = _Loops()  # A state was loaded, or the workers were ended.
+    loops.check_new_loop()
+    if loops.is_launched:
+        yield
+        return
+    crew = _crews[name := uuid.uuid4()] = _Crew(state=getattr(loader, "next_iter_state", None))
+    crew.looked = loops.crew.looked or any(place.looked for place in places_in(crew.state))
+    fault: Exception | None = under_lightning.fault_of_reader(None, is_stateful=is_stateful)
+    if loader_workers.is_unordered(loader) and loader.num_workers > 1:
+        fault = ValueError(loader_workers.UNORDERED)
+    elif crew.state and crew.state.get("_iterator_finished"):
+        fault = ValueError(_AFTER_THE_END)
+    faults = fault, under_accelerate.fault_of_state()
+    token = loader_workers.launch.set(
+        loader_workers.Launch(loader_workers.address(), name, *faults)
+    )
+    try:
+        yield
+    finally:
+        loader_workers.launch.reset(token)
+    loops.crew, loops.is_launched = crew, True
+
+
+def _begin_loop(loader: Any, own_iter: Callable[[Any], Any]) -> _Loop:  # noqa: ANN401
+    if batches := _batches_of(loader):
+        under_fabric.before_loop()
+    if loader.persistent_workers and (loops := _loops.get(loader)) and loops.latest:
+        loops.crew.readings = []
+    with _launching(loader):
+        source = own_iter(loader)
+    loops = _loops[loader]
+    for each in loops.open:
+        each.progress.has_workers &= each._source is not source
+    readings = [Reading(batches, 0, 0)] if batches else loops.crew.readings
+    loops.latest, loops.crew.state = _Progress(readings, loops.crew.state), None
+    loops.is_launched = loader.persistent_workers
+    loops.open.add(loop := _Loop(loader, source, loops.latest))
+    weakref.finalize(loop, _after_loop, loops, loops.latest)
+    return loop
+
+
+def _give_state(loader: Any, own_state: Callable[[Any], Any]) -> Any:  # noqa: ANN401
+    if loader._iterator is None:  # It starts the next loop's workers, to ask them.
+        with _launching(loader):
+            return own_state(loader)
+    if loops := _loops.get(loader):
+        loops.check_state()
+    return own_state(loader)
+
+
+def _wrap(kind: type, name: str, around: Callable[[Any, Callable[[Any], Any]], Any]) -> None:
+    own = getattr(kind, name)
+
+    @functools.wraps(own)
+    def method(loader: Any) -> Any:  # noqa: ANN401
+        return around(loader, own) if _is_followed(loader) else own(loader)
+
+    setattr(kind, name, method)
+
+
+def follow() -> None:
+    """From now on. Nothing changes for a loop whose workers read no `EpochDataset`."""
+    _wrap(DataLoader, "__iter__", _begin_loop)
+    with contextlib.suppress(ImportError):
+        stateful = importlib.import_module("torchdata.stateful_dataloader").StatefulDataLoader
+        _wrap(stateful, "__iter__", _begin_loop)
+        _wrap(stateful, "state_dict", _give_state)
+
+
+def note_reading(name: uuid.UUID, reading: Reading) -> bool:
+    """Of a worker of that crew. Returns whether the program takes looks at its loader."""
+    crew = _crews.get(name, _Crew())
+    crew.readings.append(reading)
+    return crew.looked
+
+
+def consumed_in(state: object, batches: Batches) -> int:
+    """As of the latest snapshot in a StatefulDataLoader's state."""
+    return max((each.consumed for each in places_in(state) if batches.has(each)), default=0)
