@@ -1,6 +1,7 @@
 """Damage is refused wherever it lies in a file, and however the file is loaded."""
 
 import gzip
+import subprocess
 
 import pytest
 from format_files import tar
@@ -60,6 +61,27 @@ def test_zeros_that_belong_to_a_file_are_taken_unchecked(shuffler):
     for_tape = tar([("0.txt", b"text")]).ljust(MIB, b"\0")
     shuffler.shards({"a.tar": for_tape}, "--format=webdataset:unchecked")
     assert shuffler.result["records"] == 1
+
+
+@pytest.mark.parametrize("count", [3, 5_000])
+@pytest.mark.parametrize("lost", [1, 2])
+def test_zeros_in_the_place_of_a_gzip_member_are_refused(shuffler, lost, count):
+    lines = [[b"%d-%d\n" % (append, n) for n in range(count)] for append in range(3)]
+    members = [gzip.compress(b"".join(each)) for each in lines]
+    members[lost] = bytes(len(members[lost]))
+    assert "stretch of zeros" in shuffler.refusal({"a.txt.gz": b"".join(members)})
+    rest = lines[0] + lines[3 - lost]
+    shuffler.expect({"a.txt.gz": b"".join(members)}, rest, "--format=lines:unchecked")
+
+
+def test_the_zeros_of_concatenated_tars_are_named_as_a_cause(shuffler, tmp_path):
+    for stem in "ab":
+        write_records(tmp_path / stem, [tar([(f"{stem}{n}.txt", b"text") for n in range(20)])])
+    subprocess.run(["tar", "-Af", "a", "b"], cwd=tmp_path, check=True)
+    files = {"a.tar": (tmp_path / "a").read_bytes()}
+    assert "tar --concatenate" in shuffler.refusal(files)
+    shuffler.shards(files, "--format=webdataset:unchecked")
+    assert shuffler.result["records"] == 40
 
 
 def test_an_unwritten_file_holds_no_documents(shuffler):

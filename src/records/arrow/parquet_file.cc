@@ -11,19 +11,37 @@
 
 #include "records/files/storage.h"
 #include "records/format/magic.h"
+#include "records/format/record_format.h"
 #include "records/format/refusal.h"
+#include "records/input/hole_finder.h"
 #include "records/input/parquet_library.h"
 #include "runtime/base/bytes.h"
 
 namespace eshuf {
 
+struct StoredRange {
+  int64_t begin = 0;
+  int64_t end = 0;
+};
+
 // Errors of the storage pass through Arrow's Parquet code as exceptions, as its own do.
 class StoredBytes final : public arrow::io::RandomAccessFile {
  public:
   explicit StoredBytes(const pb::InputFile& file)
-      : size_(static_cast<int64_t>(file.size())), reader_(StorageFor(file.path()).Open(file)) {}
+      : path_(GivenPath(file)),
+        seeks_holes_(!file.accepted() && !file.shard()),
+        size_(static_cast<int64_t>(file.size())),
+        reader_(StorageFor(file.path()).Open(file)) {}
 
   FileReader& reader() { return *reader_; }
+
+  // Most writers give pages no CRC, so until the next call, these are searched for holes as they
+  // are read.
+  void Watch(std::span<const StoredRange> compressed) {
+    watched_.clear();
+    if (!seeks_holes_) return;
+    for (const auto [begin, end] : compressed) watched_.emplace(end, Watched{.begin = begin});
+  }
 
   // Until the next call, buffers come from `pool`, and reads within this range from memory.
   void Prepare(arrow::MemoryPool& pool, int64_t begin, int64_t end) {
@@ -47,6 +65,7 @@ class StoredBytes final : public arrow::io::RandomAccessFile {
     const auto read = static_cast<int64_t>(
         reader_->Read(position, {static_cast<char*>(out), static_cast<size_t>(count)}));
     if (read < count && !allow_short_read) return arrow::Status::IOError("it is cut short");
+    RefuseHoles({static_cast<char*>(out), static_cast<size_t>(read)}, position);
     return read;
   }
 
@@ -74,8 +93,32 @@ class StoredBytes final : public arrow::io::RandomAccessFile {
   }
 
  private:
+  // After noise, Snappy stores almost 5,000 zeros in a row as they are.
+  static constexpr size_t kHoleBytes = 8 * kKiB;
+
+  struct Watched {
+    int64_t begin;  // Of what is still to be read.
+    HoleFinder holes{kHoleBytes};
+  };
+
+  void RefuseHoles(std::string_view bytes, int64_t position) {
+    const int64_t end = position + std::ssize(bytes);
+    for (auto& [own_end, column] :
+         std::ranges::subrange(watched_.upper_bound(position), watched_.end())) {
+      if (column.begin >= end) return;
+      const int64_t begin = std::max(column.begin, position);
+      column.begin = std::min(own_end, end);
+      column.holes.Add(bytes.substr(begin - position, column.begin - begin), begin);
+      if (const auto hole = column.holes.hole(/*short_at_end=*/false))
+        throw Refusal(path_, *hole, "{}", kHole);
+    }
+  }
+
   static arrow::Status Unused() { return arrow::Status::NotImplemented("reading in sequence"); }
 
+  std::string path_;
+  bool seeks_holes_;
+  std::map<int64_t, Watched> watched_;  // By their ends.
   int64_t size_;
   std::unique_ptr<FileReader> reader_;
   arrow::MemoryPool* pool_ = arrow::system_memory_pool();
@@ -87,13 +130,9 @@ namespace {
 
 constexpr uint64_t kColumnBufferBytesMin = 4 * kKiB;
 
-struct ByteRange {
-  int64_t begin = 0;
-  int64_t end = 0;
-};
-
-ByteRange RangeOf(const parquet::RowGroupMetaData& group) {
-  ByteRange range{.begin = std::numeric_limits<int64_t>::max()};
+// Adds the ranges of its compressed columns to `compressed`.
+StoredRange RangeOf(const parquet::RowGroupMetaData& group, std::vector<StoredRange>& compressed) {
+  StoredRange range{.begin = std::numeric_limits<int64_t>::max()};
   for (int column = 0; column < group.num_columns(); ++column) {
     const auto chunk = group.ColumnChunk(column);
     const bool dictionary = chunk->has_dictionary_page() && chunk->dictionary_page_offset() > 0;
@@ -102,8 +141,13 @@ ByteRange RangeOf(const parquet::RowGroupMetaData& group) {
         chunk->total_compressed_size() > std::numeric_limits<int64_t>::max() - begin) {
       throw parquet::ParquetException("its footer gives a column no valid place");
     }
-    range.begin = std::min(range.begin, begin);
-    range.end = std::max(range.end, begin + chunk->total_compressed_size());
+    const int64_t end = begin + chunk->total_compressed_size();
+    range = {.begin = std::min(range.begin, begin), .end = std::max(range.end, end)};
+    // Brotli stores megabytes as they are, if it would gain less than a hundredth.
+    if (chunk->compression() != parquet::Compression::UNCOMPRESSED &&
+        chunk->compression() != parquet::Compression::BROTLI) {
+      compressed.push_back({.begin = begin, .end = end});
+    }
   }
   return range;
 }
@@ -191,8 +235,10 @@ std::unique_ptr<parquet::ParquetFileReader> ParquetFile::OpenFor(int group, uint
                                                                  arrow::MemoryPool& pool) {
   parquet::ReaderProperties properties(&pool);
   properties.set_page_checksum_verification(true);
+  std::vector<StoredRange> compressed;
+  const auto [begin, end] = RangeOf(*footer_->metadata->RowGroup(group), compressed);
+  bytes_->Watch(compressed);
   // A small row group is read whole, which is one request to S3 instead of one for each column.
-  const auto [begin, end] = RangeOf(*footer_->metadata->RowGroup(group));
   const bool whole = static_cast<uint64_t>(end - begin) <= ahead_bytes;
   bytes_->Prepare(pool, begin, whole ? end : begin);
   if (!whole) {

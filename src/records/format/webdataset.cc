@@ -174,7 +174,8 @@ class SampleCutter final : public Cutter {
     const bool is_padding = (offset - archive_offset_) % kPaddedToBytes == 0 &&
                             zeros_ <= kClosingBytes + (2 * kPaddedToBytes);
     if (zeros_ > kClosingBytes && !is_padding && seeks_damage()) {
-      Refuse(offset - zeros_, "{}", kHole);
+      Refuse(offset - zeros_, "{}. They do after `tar --concatenate` or `--blocking-factor`",
+             kHole);
     }
   }
 

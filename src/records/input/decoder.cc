@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "records/format/record_format.h"
+#include "records/format/tar.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/error.h"
 
@@ -14,13 +16,16 @@ namespace {
 
 class GzipDecoder final : public Decoder {
  public:
+  explicit GzipDecoder(bool seeks_holes) : seeks_holes_(seeks_holes) {}
+
   void Decode(std::string_view& in, std::span<char>& out) override {
     if (!in_member_) {
-      // Tapes and tar pad a file with zeros.
-      if (in.empty() || in.front() == '\0') {
-        in.remove_prefix(std::min(in.find_first_not_of('\0'), in.size()));
-        return;
+      if (const size_t zeros = std::min(in.find_first_not_of('\0'), in.size()); zeros > 0) {
+        zeros_ += zeros;
+        return Take(in, zeros);
       }
+      EndZeros();
+      if (in.empty()) return;
       if (in.front() != '\x1f')
         throw Error(ErrorKind::kInvalid, "other data follows the gzip data");
       isal_inflate_init(&state_);
@@ -34,7 +39,7 @@ class GzipDecoder final : public Decoder {
     state_.avail_out = room;
     const int result = isal_inflate(&state_);
     // After an error, ISA-L's count of the input left may have wrapped around.
-    in.remove_prefix(in.size() - std::min<size_t>(state_.avail_in, in.size()));
+    Take(in, in.size() - std::min<size_t>(state_.avail_in, in.size()));
     out = out.subspan(room - state_.avail_out);
     if (result < 0) {
       throw Error(ErrorKind::kInvalid, "the gzip data is damaged{}",
@@ -46,6 +51,27 @@ class GzipDecoder final : public Decoder {
   [[nodiscard]] bool between_frames() const override { return !in_member_; }
 
  private:
+  static constexpr uint64_t kEmptyMemberBytes = 20;
+  // Tapes and tar pad a file with zeros, to a multiple of up to 20 blocks.
+  static constexpr uint64_t kPaddingBytesMax = 20 * kTarBlockBytes;
+
+  void Take(std::string_view& in, size_t count) {
+    in.remove_prefix(count);
+    offset_ += count;
+  }
+
+  // A crash can leave zeros in the place of members that were appended.
+  void EndZeros() {
+    const bool is_padding = offset_ % kTarBlockBytes == 0 && zeros_ < kPaddingBytesMax;
+    if (seeks_holes_ && zeros_ > kEmptyMemberBytes && !is_padding) {
+      throw Error(ErrorKind::kInvalid, "{} bytes earlier: {}", zeros_, kHole);
+    }
+    zeros_ = 0;
+  }
+
+  bool seeks_holes_;
+  uint64_t offset_ = 0;
+  uint64_t zeros_ = 0;  // Just before it.
   inflate_state state_{};
   bool in_member_ = false;
 };
@@ -121,7 +147,9 @@ class ZstdDecoder final : public Decoder {
 
 }  // namespace
 
-std::unique_ptr<Decoder> MakeGzipDecoder() { return std::make_unique<GzipDecoder>(); }
+std::unique_ptr<Decoder> MakeGzipDecoder(bool seeks_holes) {
+  return std::make_unique<GzipDecoder>(seeks_holes);
+}
 
 std::unique_ptr<Decoder> MakeZstdDecoder(const ReadLimits& limits) {
   return std::make_unique<ZstdDecoder>(limits);

@@ -25,7 +25,8 @@ class Decoder {
   [[nodiscard]] virtual bool between_frames() const = 0;
 };
 
-std::unique_ptr<Decoder> MakeGzipDecoder();
+// Zeros between members are skipped. If it `seeks_holes`, they must look like padding.
+std::unique_ptr<Decoder> MakeGzipDecoder(bool seeks_holes = false);
 std::unique_ptr<Decoder> MakeZstdDecoder(const ReadLimits& limits);
 
 }  // namespace eshuf

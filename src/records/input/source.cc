@@ -34,8 +34,9 @@ bool DecodesAsGzip(FileReader& reader) {
   }
 }
 
-std::unique_ptr<Decoder> MakeDecoder(Compression compression, const ReadLimits& limits) {
-  if (compression == Compression::kGzip) return MakeGzipDecoder();
+std::unique_ptr<Decoder> MakeDecoder(Compression compression, const ReadLimits& limits,
+                                     bool seeks_holes) {
+  if (compression == Compression::kGzip) return MakeGzipDecoder(seeks_holes);
   return compression == Compression::kZstd ? MakeZstdDecoder(limits) : nullptr;
 }
 
@@ -56,14 +57,14 @@ Compression DetectCompression(const pb::InputFile& file, FileReader& reader) {
 
 Source::Source(const pb::InputFile& file, const ReadLimits& limits)
     : Source(file, limits, Compression::kNone, 0) {
-  decoder_ = MakeDecoder(DetectCompression(file, *reader_), limits);
+  decoder_ = MakeDecoder(DetectCompression(file, *reader_), limits, !file.accepted());
 }
 
 Source::Source(const pb::InputFile& file, const ReadLimits& limits, Compression compression,
                uint64_t offset)
     : path_(file.path()),
       reader_(StorageFor(path_).Open(file)),
-      decoder_(MakeDecoder(compression, limits)),
+      decoder_(MakeDecoder(compression, limits, /*seeks_holes=*/false)),
       offset_(offset) {}
 
 Source::~Source() = default;
