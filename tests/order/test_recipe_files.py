@@ -32,3 +32,16 @@ def test_a_remainder_that_only_a_later_part_drops_is_dropped(cluster, name, tmp_
         file = write_records(tmp_path / f"{part}.bin", [content])
         cluster.run("dataset", "add", name, file, f"--part={part}/2", f"--format=fixed:2{option}")
     assert_remade(cluster, name, tmp_path)
+
+
+@pytest.mark.parametrize("parts", [2, 1])
+def test_a_recipe_reads_rekeyed_tars_again(cluster, name, tmp_path, parts):
+    folders = [tmp_path / "a", tmp_path / "b"]
+    for folder in folders:
+        members = [(f"{key}.txt", f"{folder.name}{key}".encode()) for key in range(9)]
+        write_records(folder / "00000.tar", [tar(members)])
+    loads = [folders] if parts == 1 else [[x, "--part", f"{i}/2"] for i, x in enumerate(folders)]
+    for load in loads:
+        cluster.run("dataset", "add", name, *load, "--format", "webdataset:rekey")
+    (tmp_path / "recipe").write_bytes(cluster.run("recipe", cluster.shuffle(name, "--seed", 1)))
+    cluster.run("shuffle", "--recipe", tmp_path / "recipe", "-o", tmp_path / "again")

@@ -77,3 +77,16 @@ def test_a_list_view_keeps_its_type(shuffle, tmp_path, view):
     source = write(tmp_path / "a.parquet", {"x": pa.array([[1]], getattr(pa, view)(pa.int32()))})
     (shard,) = shuffle(source)
     assert pq.read_table(shard) == pq.read_table(source)
+
+
+def test_a_recipe_refuses_categories_in_another_order(cluster, name, tmp_path):
+    def save(codes, texts):
+        labels = pa.DictionaryArray.from_arrays(codes, texts, ordered=True)
+        return write(tmp_path / "a.parquet", {"label": labels})
+
+    cluster.run("dataset", "add", name, save([0, 1, 1], ["neg", "pos"]))
+    recipe = tmp_path / "recipe.json"
+    recipe.write_bytes(cluster.run("recipe", cluster.shuffle(name, "--seed=1")))
+    cluster.run("shuffle", "--recipe", recipe, "-o", tmp_path / "same")
+    save([1, 0, 0], ["pos", "neg"])
+    assert "other codes" in cluster.fail("shuffle", "--recipe", recipe, "-o", tmp_path / "other")

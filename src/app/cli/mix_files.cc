@@ -63,21 +63,30 @@ Recipe ReadRecipeOnce(const std::string& path) {
 // A job knows its sources as datasets, and here they are paths. An input stands for a dataset whose
 // files it has. The other datasets may have moved, so there `data/web.txt` stands for `web`, and
 // for one whose own `web.txt` is not on this machine.
-void AddInputsAsNames(std::span<const std::string> names, const Inputs& inputs, Recipe& recipe) {
+void AddInputsAsNames(std::span<const std::string> names, const Inputs& inputs,
+                      const Json& resting_files, Recipe& recipe) {
   const auto last_of = [](const std::string& path) { return path.substr(path.rfind('/') + 1); };
   using Fingerprints = std::map<std::string, uint64_t>;
   Fingerprints by_path;
   Fingerprints by_file_name;
   Fingerprints by_name;
-  for (const auto& each : recipe.mix.earlier_names())
+  const auto add_files = [&](const std::vector<std::string>& files, uint64_t fingerprint) {
+    for (const std::string& file : files) {
+      by_path[RealPathOf(file)] = fingerprint;
+      if (std::error_code error; !std::filesystem::exists(file, error))
+        by_file_name[last_of(file)] = fingerprint;
+    }
+  };
+  // If a resting source's files are unknown, any input may be that source, so it becomes nameless.
+  for (const auto& each : std::exchange(*recipe.mix.mutable_earlier_names(), {})) {
     by_name[last_of(each.name())] = each.fingerprint();
+    if (!resting_files.contains(each.name())) continue;
+    add_files(resting_files.at(each.name()), each.fingerprint());
+    *recipe.mix.add_earlier_names() = each;
+  }
   for (size_t index = 0; const pb::Mixture::Source& source : recipe.mix.sources()) {
     by_name[last_of(source.name())] = source.fingerprint();
-    for (const std::string& file : recipe.files[index++]) {
-      by_path[RealPathOf(file)] = source.fingerprint();
-      if (std::error_code error; !std::filesystem::exists(file, error))
-        by_file_name[last_of(file)] = source.fingerprint();
-    }
+    add_files(recipe.files[index++], source.fingerprint());
   }
   Fingerprints found;
   std::set<uint64_t> placed;
@@ -88,8 +97,10 @@ void AddInputsAsNames(std::span<const std::string> names, const Inputs& inputs, 
   }
   Fingerprints named;
   for (const std::string& name : names) {
-    const std::string last = last_of(RealPathOf(name.substr(0, name.find_last_not_of('/') + 1)));
-    const auto known = by_name.find(last.substr(0, last.find('.')));
+    std::filesystem::path last =
+        last_of(RealPathOf(name.substr(0, name.find_last_not_of('/') + 1)));
+    while (last.has_extension() && !by_name.contains(last)) last = last.stem();
+    const auto known = by_name.find(last);
     if (known != by_name.end() && !placed.contains(known->second)) named[name] = known->second;
   }
   // Many datasets have a `part-00000`, so a file's name counts only for one that is still missing.
@@ -112,8 +123,9 @@ void LookUpJob(const LocalShuffleOptions& next, const Inputs& inputs, EarlierEpo
   const auto get = [&](const std::string& what) {
     return cluster.Run(cluster.api().Get(JobPath(earlier.job, what)));
   };
-  earlier.recipe = ParseRecipe(get("recipe"));
-  AddInputsAsNames(next.inputs, inputs, earlier.recipe);
+  const Json recipe = get("recipe?resting_files=1");
+  earlier.recipe = ParseRecipe(recipe);
+  AddInputsAsNames(next.inputs, inputs, recipe.at("resting_files"), earlier.recipe);
   if (earlier.position) earlier.records = get("manifest").at("records");
   CheckCanFollow(earlier, next.seed, next.epoch);
   earlier.long_lists = cluster.Run(FetchLongLists(cluster.api(), earlier.job, earlier.recipe.mix));
@@ -125,7 +137,7 @@ void LookUpJob(const LocalShuffleOptions& next, const Inputs& inputs, EarlierEpo
 
 // The folder's own long lists may be those of the first few files.
 void LookUpFolder(const LocalShuffleOptions& next, const Inputs& inputs,
-                  std::span<const std::string> lists, EarlierEpoch& earlier) {
+                  std::span<const std::string> lists, NumberSets* excluded, EarlierEpoch& earlier) {
   Manifest manifest = ReadManifest(earlier.job);
   const auto mix = MixWithStarts(manifest, ReadFile(JoinPath(earlier.job, kDatasetCardName)));
   if (!mix) {
@@ -142,6 +154,13 @@ void LookUpFolder(const LocalShuffleOptions& next, const Inputs& inputs,
     earlier.long_lists.merge(ByHash(ReadExclusions(lists)));
   }
   TraceFolder(manifest, inputs, earlier);
+  if (excluded == nullptr || !HasLongLists(manifest.mix)) return;
+  // Those are inherited, also if their sources now rest or have other names.
+  const std::vector<NumberSet> own = ExcludedOf(manifest.mix, earlier.long_lists);
+  std::erase_if(*excluded, [&](const auto& given) {
+    return std::ranges::count(next.inputs, given.first) == 0 &&
+           std::ranges::count(own, given.second.packed(), &NumberSet::packed) > 0;
+  });
 }
 
 }  // namespace
@@ -193,8 +212,9 @@ void ReadMixFiles(const MixFiles& files, LocalShuffleOptions& options) {
       RefuseListsAmong(inputs, options.inputs);
     }
     if (earlier) {
-      NamesJob(earlier->job) ? LookUpJob(options, inputs, *earlier)
-                             : LookUpFolder(options, inputs, files.exclude, *earlier);
+      NamesJob(earlier->job)
+          ? LookUpJob(options, inputs, *earlier)
+          : LookUpFolder(options, inputs, files.exclude, excluded.get(), *earlier);
     }
     next(inputs);
   };
@@ -212,6 +232,7 @@ Json FieldsOf(const MixFiles& files) {
   Recipe recipe = ReadRecipe(files.recipe);
   recipe.files.clear();  // They may be too many for a request.
   recipe.skip_headers.clear();
+  recipe.part_starts.clear();
   fields["recipe"] = RecipeJson(recipe);
   return fields;
 }

@@ -226,9 +226,11 @@ Inputs ListInputs(std::span<const std::string> paths, std::string_view format_na
   return inputs;
 }
 
-void CountNamesakesWithinSources(Inputs& inputs) {
+void CountNamesakesWithinSources(Inputs& inputs,
+                                 const std::set<const pb::InputFile*>& part_starts) {
   std::map<std::pair<uint32_t, std::string>, uint32_t> seen;
   for (pb::InputFile& file : inputs.files) {
+    if (part_starts.contains(&file)) seen.clear();
     file.set_namesakes(seen[{file.source(), DecodedName(file.path())}]++);
   }
 }

@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -54,7 +55,8 @@ Inputs ListSources(std::span<const std::string> paths, std::string_view format_n
                    const ListingOptions& options = {});
 
 // Gives what ListSources has listed the new keys that each source gets as a dataset of its own.
-void CountNamesakesWithinSources(Inputs& inputs);
+void CountNamesakesWithinSources(Inputs& inputs,
+                                 const std::set<const pb::InputFile*>& part_starts = {});
 
 // The format of `first` followed by `second`, for datasets and parts that are shuffled as one.
 // Throws kInvalid if they disagree.

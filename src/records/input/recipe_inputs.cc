@@ -41,14 +41,20 @@ Inputs ListOwnFiles(const Recipe& recipe, std::string_view format_name,
 }
 
 // Where the files have moved, a source's are told apart by their order.
-void SkipHeaders(const Recipe& recipe, Inputs& inputs) {
+void ReadAsParts(const Recipe& recipe, Inputs& inputs) {
   std::vector<size_t> seen(recipe.files.size());
+  std::set<std::pair<uint32_t, std::string>> begun;
+  std::set<const pb::InputFile*> part_starts;
   for (pb::InputFile& file : inputs.files) {
     if (file.source() >= seen.size() || recipe.files[file.source()].empty()) continue;
     const std::vector<std::string>& listed = recipe.files[file.source()];
     const std::string& path = listed[std::min(seen[file.source()]++, listed.size() - 1)];
     if (recipe.skip_headers.contains(path)) file.set_header_rows(pb::InputFile::SKIPPED);
+    if (recipe.part_starts.contains(path) && begun.emplace(file.source(), path).second) {
+      part_starts.insert(&file);
+    }
   }
+  if (HasKeys(inputs.format)) CountNamesakesWithinSources(inputs, part_starts);
 }
 
 std::string TypesOf(const pb::ParquetField& field) {
@@ -74,10 +80,13 @@ void NoteFormat(const pb::Format& format, pb::InputFile::HeaderRows header_rows,
   if (IsParquet(format)) {
     const pb::ParquetSchema schema = ParseParquetHeader(std::exchange(header, ""));
     if (!schema.old_rows()) recipe.types = Hex(Sha256(TypesOf(schema.row())));
+    std::string categories;
     for (const pb::ParquetField& column : schema.row().children()) {
+      if (column.has_categories()) categories += Sha256(column.categories().SerializeAsString());
       recipe.columns.push_back(column.name());
       header += fmt::format("{} {}\n", column.name(), column.type());
     }
+    if (!categories.empty()) recipe.categories = Hex(Sha256(categories));
   }
   if (!header.empty()) recipe.header = Hex(Sha256(header));
 }
@@ -92,6 +101,12 @@ void RequireFormat(const pb::Format& format, const Recipe& recipe) {
   }
   if (found.header != recipe.header) {
     throw Error(ErrorKind::kInvalid, "source {} differs from the recipe: it has another header",
+                first);
+  }
+  if (!recipe.categories.empty() && found.categories != recipe.categories) {
+    throw Error(ErrorKind::kInvalid,
+                "source {} differs from the recipe: a column's categories would get other codes. "
+                "If only their texts matter, take `categories` out of the recipe",
                 first);
   }
   if (!recipe.types.empty() && found.types != recipe.types) {
@@ -111,9 +126,8 @@ Inputs ListForRecipe(const Recipe& recipe, std::span<const std::string> paths,
   if (name == kParquetName) name += kUnchecked;  // Its schemas are checked as it is listed.
   Inputs inputs =
       paths.empty() ? ListOwnFiles(recipe, name, options) : ListSources(paths, name, options);
-  SkipHeaders(recipe, inputs);
+  ReadAsParts(recipe, inputs);
   AcceptAsTheyAre(inputs);
-  if (HasKeys(inputs.format)) CountNamesakesWithinSources(inputs);
   return inputs;
 }
 

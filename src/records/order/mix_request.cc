@@ -9,6 +9,7 @@
 #include <boost/multiprecision/cpp_int.hpp>
 #include <cctype>
 #include <map>
+#include <numeric>
 #include <set>
 #include <string_view>
 
@@ -262,6 +263,26 @@ std::map<uint64_t, NumberSet> ExcludedByFingerprint(const EarlierEpoch& earlier)
   return excluded;
 }
 
+// The recipe's sources that a list's name may mean. An earlier name or a hash may mean any.
+std::vector<size_t> MeantBy(std::string_view name, std::span<const MixSource> sources,
+                            const pb::Mixture& recipe) {
+  const auto last_of = [](std::string_view path) { return path.substr(path.rfind('/') + 1); };
+  std::vector<size_t> named;
+  std::vector<size_t> alike;
+  for (size_t index = 0; index < sources.size(); ++index) {
+    const std::string& given = sources[index].name;
+    const std::string& recorded = recipe.sources(static_cast<int>(index)).name();
+    if (given == name) named.push_back(index);
+    if (last_of(name) == last_of(given) || last_of(name) == last_of(recorded))
+      alike.push_back(index);
+  }
+  if (!named.empty()) return named;
+  if (!alike.empty()) return alike;
+  std::vector<size_t> all(sources.size() + recipe.resting().size());
+  std::iota(all.begin(), all.end(), 0);
+  return all;
+}
+
 }  // namespace
 
 void CheckMixRequest(const MixRequest& request, std::span<const MixSource> sources) {
@@ -313,7 +334,8 @@ NumberSets AddExclusions(const MixRequest& request, std::span<const MixSource> s
     const NumberSets given = ByHash(named);
     const std::vector<NumberSet> excluded = ExcludedOf(request.recipe->mix, given);
     for (const auto& [name, set] : named) {
-      if (std::ranges::count(excluded, set.packed(), &NumberSet::packed) > 0) continue;
+      const auto is_same = [&](size_t index) { return excluded[index].packed() == set.packed(); };
+      if (std::ranges::any_of(MeantBy(name, sources, request.recipe->mix), is_same)) continue;
       throw Error(ErrorKind::kInvalid, "the recipe excludes other records of {:.200}", name);
     }
     return SetExcluded(excluded, mix);

@@ -26,9 +26,11 @@ Recipe ParseFields(const Json& json) {
                 .format = json.at("format"),
                 .header = json.value("header", ""),
                 .types = json.value("types", ""),
+                .categories = json.value("categories", ""),
                 .read_as = json.value("read_as", json.at("format")),
                 .columns = json.value("columns", Texts()),
-                .skip_headers = json.value("skip_headers", std::set<std::string>())};
+                .skip_headers = json.value("skip_headers", std::set<std::string>()),
+                .part_starts = json.value("part_starts", std::set<std::string>())};
   MakeJobKey(recipe.seed, recipe.epoch);  // Checks the seed.
   if (json.contains("shards")) recipe.shards = CountAt(json, "shards");
   if (recipe.shards == 0 || recipe.shards > kShardsMax) {
@@ -63,7 +65,9 @@ Json RecipeJson(const Recipe& recipe) {
   if (recipe.shards) json["shards"] = *recipe.shards;
   if (!recipe.header.empty()) json["header"] = recipe.header;
   if (!recipe.types.empty()) json["types"] = recipe.types;
+  if (!recipe.categories.empty()) json["categories"] = recipe.categories;
   if (!recipe.skip_headers.empty()) json["skip_headers"] = recipe.skip_headers;
+  if (!recipe.part_starts.empty()) json["part_starts"] = recipe.part_starts;
   if (recipe.read_as != recipe.format) json["read_as"] = recipe.read_as;
   if (!recipe.columns.empty()) json["columns"] = recipe.columns;
   for (size_t index = 0; const pb::Mixture::Source& source : recipe.mix.sources()) {

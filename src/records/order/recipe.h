@@ -19,13 +19,15 @@ struct Recipe {
   pb::Mixture mix;                 // It has every source, with its name and fingerprint.
   std::string format;              // As in the manifest.
   std::string header;              // Its hash, if the format has one.
-  std::string types{};  // Of Parquet: a hash of all that gives a row's bytes their meaning.
+  std::string types{};       // Of Parquet: a hash of all that gives a row's bytes their meaning.
+  std::string categories{};  // Of Parquet: a hash of the values that each code stands for.
 
   // The rest only says how to read the sources again.
   std::vector<std::vector<std::string>> files{};  // Of each source.
   std::string read_as{};                          // A value of --format.
   std::vector<std::string> columns{};
   std::set<std::string> skip_headers{};  // Files that are read so, though `read_as` keeps headers.
+  std::set<std::string> part_starts{};   // With new keys: the first file of each later part.
 };
 
 nlohmann::json RecipeJson(const Recipe& recipe);

@@ -16,9 +16,19 @@ constexpr Duration kSweepPeriod = 5min;
 
 Task<HttpResponse> GetRecipe(CoordinatorContext& coordinator, const ApiCall& call) {
   const StoredJob job = co_await coordinator.catalog.jobs.Find(call.caller, call.arguments[0]);
-  const Recipe recipe = co_await RecipeOf(coordinator, job.record);
+  Recipe recipe = co_await RecipeOf(coordinator, job.record);
+  const std::string& team = call.caller.team.name();
+  if (team != job->team()) ShortenNames(job->team(), team, recipe.mix);
+  std::optional<FilesByName> resting;  // For `shuffle --after`.
+  if (call.request.query.contains("resting_files")) {
+    resting = co_await RestingFiles(coordinator, call.caller, recipe.mix);
+  }
   HttpResponse response;
-  co_await coordinator.host.Offload([&] { response = JsonResponse(RecipeJson(recipe)); });
+  co_await coordinator.host.Offload([&] {
+    nlohmann::json json = RecipeJson(recipe);
+    if (resting) json["resting_files"] = *resting;
+    response = JsonResponse(json);
+  });
   co_return response;
 }
 

@@ -44,8 +44,12 @@ pb::InputFile::HeaderRows AddFiles(const pb::Dataset& dataset, Recipe& recipe) {
   for (std::filesystem::path folder; const pb::DatasetFile& file : dataset.files()) {
     if (!file.working_folder().empty()) folder = file.working_folder();
     const std::string& path = file.source().path().empty() ? file.path() : file.source().path();
+    const size_t first = paths.size();
     paths.insert(paths.end(), file.empty_before().begin(), file.empty_before().end());
     paths.push_back(path == "-" || IsS3Url(path) ? path : (folder / path).string());
+    if (!file.working_folder().empty() && first > 0 && dataset.format().new_keys()) {
+      recipe.part_starts.insert(paths[first]);
+    }
     if (!file.working_folder().empty() || file.header_rows() != pb::InputFile::UNSTATED) {
       of_part = file.header_rows();
     }
@@ -97,6 +101,25 @@ Task<Recipe> RecipeOf(CoordinatorContext& coordinator, const pb::JobRecord& job)
   co_return recipe;
 }
 
+Task<FilesByName> RestingFiles(CoordinatorContext& coordinator, const Principal& caller,
+                               const pb::Mixture& mix) {
+  FilesByName files;
+  for (const auto& earlier : mix.earlier_names()) {
+    const auto fingerprint = &pb::Mixture::Source::fingerprint;
+    if (std::ranges::count(mix.resting(), earlier.fingerprint(), fingerprint) == 0) continue;
+    Result<StoredDataset> dataset =
+        co_await Try(coordinator.catalog.datasets.Find(caller, earlier.name()));
+    if (dataset.Is(ErrorKind::kNotFound) || dataset.value()->state() != pb::DatasetRecord::READY) {
+      continue;
+    }
+    const auto document = co_await OrUnavailable(FindDocument(coordinator, dataset.value()));
+    Recipe alone;
+    AddFiles(document->rest(), alone);
+    files[earlier.name()] = std::move(alone.files.front());
+  }
+  co_return files;
+}
+
 Task<EarlierEpoch> FindEarlier(CoordinatorContext& coordinator, const Principal& caller,
                                std::string after, const pb::JobRecord& next) {
   Jobs& jobs = coordinator.catalog.jobs;
@@ -106,11 +129,7 @@ Task<EarlierEpoch> FindEarlier(CoordinatorContext& coordinator, const Principal&
   const StoredJob job = co_await std::move(find);
   std::vector<StoredDataset> datasets;
   earlier.recipe = co_await OutlineOf(coordinator, job.record, datasets);
-  const auto shorten = [&](auto& all) {
-    for (auto& each : all) each.set_name(ShortName(each.name(), job->team(), next.team()));
-  };
-  shorten(*earlier.recipe.mix.mutable_sources());
-  shorten(*earlier.recipe.mix.mutable_earlier_names());
+  ShortenNames(job->team(), next.team(), earlier.recipe.mix);
   earlier.records = job->records();
   CheckCanFollow(earlier, next.seed(), next.epoch());
   earlier.long_lists = co_await GetLists(coordinator.host, coordinator.catalog.meta, job.record);
@@ -118,6 +137,14 @@ Task<EarlierEpoch> FindEarlier(CoordinatorContext& coordinator, const Principal&
     earlier.last_number = co_await coordinator.number_at(JobId(job->id()), position - 1);
   }
   co_return earlier;
+}
+
+void ShortenNames(const std::string& speaker, const std::string& team, pb::Mixture& mix) {
+  const auto shorten = [&](auto& all) {
+    for (auto& each : all) each.set_name(ShortName(each.name(), speaker, team));
+  };
+  shorten(*mix.mutable_sources());
+  shorten(*mix.mutable_earlier_names());
 }
 
 std::string ShortName(std::string name, const std::string& speaker, const std::string& team) {

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
+#include <vector>
 
 #include "cluster/coordinator/core/context.h"
 #include "records/order/after.h"
@@ -16,6 +18,11 @@ Task<uint64_t> FingerprintOf(CoordinatorContext& coordinator, const StoredDatase
 // Throws kConflict if the job failed or was cancelled.
 Task<Recipe> RecipeOf(CoordinatorContext& coordinator, const pb::JobRecord& job);
 
+// The files of those datasets that now have a name of one of the mixture's resting sources.
+using FilesByName = std::map<std::string, std::vector<std::string>>;
+Task<FilesByName> RestingFiles(CoordinatorContext& coordinator, const Principal& caller,
+                               const pb::Mixture& mix);
+
 // `after` is JOB or JOB:POSITION, and `next` the job that is to follow. Throws as CheckCanFollow
 // and Jobs::FindCommitted do. Without a position, the job need not have been committed yet.
 Task<EarlierEpoch> FindEarlier(CoordinatorContext& coordinator, const Principal& caller,
@@ -23,5 +30,6 @@ Task<EarlierEpoch> FindEarlier(CoordinatorContext& coordinator, const Principal&
 
 // What `team` calls the dataset that `speaker` calls `name`: without a team, if it is its own.
 std::string ShortName(std::string name, const std::string& speaker, const std::string& team);
+void ShortenNames(const std::string& speaker, const std::string& team, pb::Mixture& mix);
 
 }  // namespace eshuf

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "cluster/coordinator/api/read/services.h"
+#include "cluster/coordinator/jobs/recipes.h"
 #include "cluster/reader/numbers.h"
 #include "records/order/mixture.h"
 #include "records/order/shards.h"
@@ -36,7 +37,8 @@ class Origins {
     }
   }
 
-  [[nodiscard]] Json Of(const PlacedRow& row) const {
+  // The dataset is named as `team` must name it.
+  [[nodiscard]] Json Of(const PlacedRow& row, const std::string& team) const {
     const uint64_t shard = ShardAt(layout_->records(), row.position, layout_->shards());
     Json origin{{"position", row.position},
                 {"bytes", row.size},
@@ -52,8 +54,9 @@ class Origins {
     if (found == files_.end()) {
       throw Error(ErrorKind::kCorrupt, "the datasets' files have fewer records than the epoch");
     }
+    const std::string& name = job_->datasets(found->dataset).name();
     origin.update({{"record", record},
-                   {"dataset", job_->datasets(found->dataset).name()},
+                   {"dataset", team == job_->team() ? name : ShortName(name, job_->team(), team)},
                    {"record_in_dataset", record - dataset_firsts_[found->dataset]},
                    {"file", found->file->path()},
                    {"record_in_file", record - (found->end - found->file->records())}});
@@ -91,7 +94,7 @@ Task<uint64_t> PositionAt(EpochReader& reader, uint64_t byte) {
 
 // JSON objects with commas between them, since a tree of them would take far more memory.
 Task<std::string> OriginsOf(ReadContext& reads, const CommittedEpoch& epoch, EpochReader& reader,
-                            uint64_t begin, uint64_t end) {
+                            uint64_t begin, uint64_t end, const Principal& caller) {
   std::vector<PlacedRow> rows;
   for (uint64_t position = begin; position < end;) {
     PlacedSegment placed = co_await reader.AtPosition(position);
@@ -107,7 +110,8 @@ Task<std::string> OriginsOf(ReadContext& reads, const CommittedEpoch& epoch, Epo
     const Origins origins(epoch, datasets);
     for (const PlacedRow& row : rows) {
       if (!text.empty()) text += ',';
-      text += origins.Of(row).dump(-1, ' ', false, Json::error_handler_t::replace);
+      text +=
+          origins.Of(row, caller.team.name()).dump(-1, ' ', false, Json::error_handler_t::replace);
     }
   });
   co_return text;
@@ -127,7 +131,8 @@ Task<HttpResponse> GetOrigin(ReadContext& reads, const SegmentLocator& locator,
                 records);
   }
   EpochReader reader(reads.coordinator.fleet.rpc, locator, {.job = JobId(epoch.job.id())});
-  co_return AnswerWith(co_await OriginsOf(reads, epoch, reader, position, position + 1));
+  co_return AnswerWith(
+      co_await OriginsOf(reads, epoch, reader, position, position + 1, call.caller));
 }
 
 // The bytes of one of the sequences that the request counts, or 0 if it counts positions.
@@ -159,7 +164,7 @@ Task<HttpResponse> GetOrigins(ReadContext& reads, const SegmentLocator& locator,
   }
   begin = std::clamp(QueryNumber(call.request, "from", 0), begin, end);
   const uint64_t next = std::min(end, begin + kOriginsPerAnswerMax);
-  const std::string origins = co_await OriginsOf(reads, epoch, reader, begin, next);
+  const std::string origins = co_await OriginsOf(reads, epoch, reader, begin, next, call.caller);
   const std::string more = next < end ? fmt::format(R"("next":{},)", next) : "";
   co_return AnswerWith(fmt::format(R"({{{}"records":[{}]}})", more, origins));
 }

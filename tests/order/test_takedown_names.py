@@ -1,0 +1,113 @@
+"""A takedown reaches the source that it names, or the request is refused."""
+
+import json
+
+import pytest
+
+from harness import add_team
+
+
+@pytest.mark.parametrize("where", ["submit", "shuffle"])
+@pytest.mark.parametrize("number", [3, 4])
+def test_a_takedown_beside_a_recipe_is_applied_or_refused(cluster, name, tmp_path, number, where):
+    en, de = f"{name}-en", f"{name}-de"
+    for each in en, de:
+        (tmp_path / each).write_text("".join(f"{each} {i}\n" for i in range(100)))
+        cluster.run("dataset", "add", each, tmp_path / each)
+    takedown, recipe, out = tmp_path / "takedown.txt", tmp_path / "recipe.json", tmp_path / "out"
+    takedown.write_text(f"{en}:3\n")
+    job = cluster.shuffle(en, de, "--seed", 1, "--exclude", takedown)
+    recipe.write_bytes(cluster.run("recipe", job))
+    takedown.write_text(f"{en}:3\n{de}:{number}\n")  # Its translation must go too.
+    more = ["--wait"] if where == "submit" else ["-o", out]
+    again = cluster.attempt(where, "--recipe", recipe, "--exclude", takedown, *more)
+    if again.returncode != 0:
+        assert "recipe" in again.stderr
+        return
+    if where == "submit":
+        cluster.run("get", again.stdout.decode().strip(), "-o", out)
+    assert f"{de} {number}" not in (out / "shard-00000.txt").read_text().splitlines()
+
+
+def lines(word, count):
+    return "".join(f"{word} {i}\n" for i in range(count))
+
+
+def assert_out_or_refused(result, out):
+    if result.returncode != 0:
+        assert "other records" in result.stderr
+        return
+    assert "web 3" not in (out / "shard-00000.txt").read_text().splitlines()
+
+
+@pytest.mark.parametrize("rests", [True, False, "and is removed"])
+@pytest.mark.parametrize(("suffix", "folder"), [("-web", "crawl"), ("-c4.en", "{web}")])
+def test_a_changed_source_keeps_its_takedown(cluster, name, tmp_path, rests, suffix, folder):
+    web, code = name + suffix, name + "-code"
+    (data := tmp_path / folder.format(web=web)).mkdir()
+    (data / "0.txt").write_text(lines("web", 100))
+    (tmp_path / "code.txt").write_text(lines("code", 100))
+    (tmp_path / "list").write_text(f"{web}:3\n")
+    cluster.run("dataset", "add", web, data)
+    cluster.run("dataset", "add", code, tmp_path / "code.txt")
+    job = cluster.shuffle(web, code, "--seed", 1, "--exclude", tmp_path / "list")
+    job = cluster.shuffle(
+        *[code] if rests else [web, code], "--seed", 1, "--epoch", 1, "--after", job
+    )
+    (data / "0.txt").write_text(lines("web", 101))
+    if rests == "and is removed":
+        cluster.run("dataset", "rm", web)
+    out = tmp_path / "out"
+    result = cluster.attempt(
+        "shuffle", data, tmp_path / "code.txt", "--seed", 1, "--epoch", 2, "--after", job, "-o", out
+    )
+    assert_out_or_refused(result, out)
+
+
+@pytest.mark.parametrize("is_shared", [True, False])
+def test_locate_gives_lines_that_exclude_that_record(cluster, name, tmp_path, is_shared):
+    owner, reader = add_team(cluster, f"{name}-a"), add_team(cluster, f"{name}-b")
+    for team in owner, reader:
+        lines = "".join(f"{team.name} {i}\n" for i in range(100))
+        team.run("dataset", "add", "web", "-", input=lines.encode())
+    owner.run("share", "dataset", "web", reader.name)
+    theirs = f"{owner.name}/web"
+    job = owner.shuffle("web") if is_shared else reader.shuffle(theirs)
+    if is_shared:
+        owner.run("share", "job", job, reader.name)
+    unwanted = reader.run("cat", job).splitlines()[0]
+    (tmp_path / "list").write_bytes(reader.run("locate", job, "0:1", "--exclusions"))
+    flags = "--seed", 1, "--epoch", 1, "--after", job, "--exclude", tmp_path / "list", "--wait"
+    second = reader.json("submit", theirs, "web", *flags)["job"]
+    assert unwanted not in reader.run("cat", second).splitlines()
+    assert [source["name"] for source in json.loads(reader.run("recipe", job))["sources"]] == [
+        theirs
+    ]
+
+
+@pytest.mark.parametrize("count", [10_001, 10_000])
+def test_a_run_goes_on_after_a_folder_whose_source_rests(cluster, name, tmp_path, count):
+    web, code = f"{name}-web", f"{name}-code"
+    for each in web, code:
+        (tmp_path / each).write_text("".join(f"{each} {i}\n" for i in range(20_000)))
+        cluster.run("dataset", "add", each, tmp_path / each)
+    (tmp_path / "list").write_text("".join(f"{web}:{i}\n" for i in range(count)))
+    job = cluster.shuffle(web, code, "--seed=1", "--exclude", tmp_path / "list")
+    job = cluster.shuffle(code, "--seed=1", "--epoch=1", "--after", job)
+    cluster.run("get", job, "-o", tmp_path / "e1")
+    command = "shuffle", code, "--seed=1", "--epoch=2", "--after=e1", "-o", "e2"
+    results = [cluster.attempt(*command, *more, cwd=tmp_path) for more in ([], ["--exclude=list"])]
+    assert any(each.returncode == 0 for each in results), [each.stderr for each in results]
+    cluster.run(
+        "shuffle",
+        code,
+        web,
+        "--seed=1",
+        "--epoch=3",
+        "--after=e2",
+        "--exclude=list",
+        "-o",
+        "e3",
+        cwd=tmp_path,
+    )
+    assert len((tmp_path / "e3/shard-00000.txt").read_text().splitlines()) == 40_000 - count
