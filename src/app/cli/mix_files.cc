@@ -60,13 +60,22 @@ Recipe ReadRecipeOnce(const std::string& path) {
   return recipe;
 }
 
+using Fingerprints = std::map<std::string, uint64_t>;
+
+std::string LastOf(const std::string& path) { return path.substr(path.rfind('/') + 1); }
+
+// By the input's last name, with as many of its extensions as fit.
+Fingerprints::const_iterator FindByName(const Fingerprints& by_name, const std::string& input) {
+  std::filesystem::path last = LastOf(RealPathOf(input.substr(0, input.find_last_not_of('/') + 1)));
+  while (last.has_extension() && !by_name.contains(last)) last = last.stem();
+  return by_name.find(last);
+}
+
 // A job knows its sources as datasets, and here they are paths. An input stands for a dataset whose
 // files it has. The other datasets may have moved, so there `data/web.txt` stands for `web`, and
 // for one whose own `web.txt` is not on this machine.
 void AddInputsAsNames(std::span<const std::string> names, const Inputs& inputs,
                       const Json& resting_files, Recipe& recipe) {
-  const auto last_of = [](const std::string& path) { return path.substr(path.rfind('/') + 1); };
-  using Fingerprints = std::map<std::string, uint64_t>;
   Fingerprints by_path;
   Fingerprints by_file_name;
   Fingerprints by_name;
@@ -74,18 +83,18 @@ void AddInputsAsNames(std::span<const std::string> names, const Inputs& inputs,
     for (const std::string& file : files) {
       by_path[RealPathOf(file)] = fingerprint;
       if (std::error_code error; !std::filesystem::exists(file, error))
-        by_file_name[last_of(file)] = fingerprint;
+        by_file_name[LastOf(file)] = fingerprint;
     }
   };
   // If a resting source's files are unknown, any input may be that source, so it becomes nameless.
   for (const auto& each : std::exchange(*recipe.mix.mutable_earlier_names(), {})) {
-    by_name[last_of(each.name())] = each.fingerprint();
+    by_name[LastOf(each.name())] = each.fingerprint();
     if (!resting_files.contains(each.name())) continue;
     add_files(resting_files.at(each.name()), each.fingerprint());
     *recipe.mix.add_earlier_names() = each;
   }
   for (size_t index = 0; const pb::Mixture::Source& source : recipe.mix.sources()) {
-    by_name[last_of(source.name())] = source.fingerprint();
+    by_name[LastOf(source.name())] = source.fingerprint();
     add_files(recipe.files[index++], source.fingerprint());
   }
   Fingerprints found;
@@ -97,16 +106,13 @@ void AddInputsAsNames(std::span<const std::string> names, const Inputs& inputs,
   }
   Fingerprints named;
   for (const std::string& name : names) {
-    std::filesystem::path last =
-        last_of(RealPathOf(name.substr(0, name.find_last_not_of('/') + 1)));
-    while (last.has_extension() && !by_name.contains(last)) last = last.stem();
-    const auto known = by_name.find(last);
+    const auto known = FindByName(by_name, name);
     if (known != by_name.end() && !placed.contains(known->second)) named[name] = known->second;
   }
   // Many datasets have a `part-00000`, so a file's name counts only for one that is still missing.
   for (const auto& [name, fingerprint] : named) placed.insert(fingerprint);
   for (const pb::InputFile& file : inputs.files) {
-    const auto known = by_file_name.find(last_of(file.path()));
+    const auto known = by_file_name.find(LastOf(file.path()));
     if (known != by_file_name.end() && !placed.contains(known->second))
       found.emplace(names[file.source()], known->second);
   }
