@@ -359,6 +359,7 @@ def test_no_damage_makes_it_crash(eshuf, tmp_path):
         ("_delta_log/0.json", "Delta"),
         (".hoodie/x", "Hudi"),
         ("metadata/v1.metadata.json", "Iceberg"),
+        ("metadata/v1.metadata.json.gz", "Iceberg"),
     ],
 )
 def test_a_table_with_a_log_is_refused_until_its_files_are_named(

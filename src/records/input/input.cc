@@ -17,6 +17,7 @@
 #include "records/input/parquet_tables.h"
 #include "records/input/text_parts.h"
 #include "records/input/token_files.h"
+#include "records/input/uncommitted_files.h"
 
 namespace eshuf {
 namespace {
@@ -192,6 +193,7 @@ Inputs ListSources(std::span<const std::string> paths, std::string_view format_n
                     : ": metadata, and names that begin with . or _ are left out");
   }
   LeaveOutDescriptions(inputs);
+  if (options.sets != Sets::kSeveral) RefuseUncommittedFiles(inputs.files);
   if (format_name.ends_with(kUnchecked)) {
     format_name.remove_suffix(kUnchecked.size());
     for (pb::InputFile& file : inputs.files) file.set_accepted(true);

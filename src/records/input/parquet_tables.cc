@@ -165,7 +165,7 @@ std::optional<std::string_view> TableFormatOf(std::string_view folder) {
   if (NameOf(folder) != "data") return std::nullopt;
   for (const std::string& name : names_in(FolderOf(folder), "metadata")) {
     const bool numbered = name.find_first_of("0123456789") == (name.starts_with('v') ? 1 : 0);
-    if (numbered && name.ends_with(".metadata.json")) return "an Iceberg";
+    if (numbered && DecodedName(name).ends_with(".metadata.json")) return "an Iceberg";
   }
   return std::nullopt;
 }

@@ -1,0 +1,72 @@
+#include "records/input/uncommitted_files.h"
+
+#include <map>
+#include <nlohmann/json.hpp>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "records/files/in_parallel.h"
+#include "records/files/storage.h"
+#include "records/format/file_names.h"
+#include "records/input/one_set.h"
+#include "runtime/base/error.h"
+
+namespace eshuf {
+namespace {
+
+// As in `part-00000-tid-WRITE-...`. Empty for any other name.
+std::string WriteOf(std::string_view name) {
+  constexpr std::string_view kMark = "-tid-";
+  const size_t mark = name.find(kMark);
+  if (mark == std::string_view::npos) return "";
+  name.remove_prefix(mark + kMark.size());
+  return std::string(name.substr(0, name.find('-')));
+}
+
+std::set<std::string> RemovedIn(const std::string& folder, const std::set<std::string>& all) {
+  std::set<std::string> removed;
+  for (const std::string& name : all) {
+    if (!name.starts_with("_committed_")) continue;
+    const auto marker =
+        nlohmann::json::parse(ReadFile(JoinPath(folder, name)).value_or(""), nullptr,
+                              /*allow_exceptions=*/false);
+    if (!marker.contains("removed")) continue;
+    for (const nlohmann::json& file : marker.at("removed")) {
+      if (file.is_string()) removed.insert(file.get<std::string>());
+    }
+  }
+  return removed;
+}
+
+void CheckFolder(const std::string& folder, std::span<const std::string> given) {
+  const auto all = NamesIfAllowed(folder).value_or(std::set<std::string>());
+  const std::set<std::string> removed = RemovedIn(folder, all);
+  for (const std::string& name : given) {
+    const std::string write = WriteOf(name);
+    const bool unfinished =
+        all.contains("_started_" + write) && !all.contains("_committed_" + write);
+    if (!unfinished && !removed.contains(name)) continue;
+    throw Error(ErrorKind::kInvalid,
+                "by Databricks' markers beside it, {} {}. Run VACUUM on the folder, name only the "
+                "files that count, or add --several-sets to read them all",
+                JoinPath(folder, name),
+                unfinished ? "is from a write that has not finished" : "has been overwritten");
+  }
+}
+
+}  // namespace
+
+void RefuseUncommittedFiles(std::span<const pb::InputFile> files) {
+  std::map<std::string, std::vector<std::string>> by_folder;
+  for (const pb::InputFile& file : files) {
+    const std::string name(LastComponent(file.path()));
+    if (WriteOf(name).empty()) continue;
+    by_folder[std::string(FolderOf(FullPath(file.path())))].push_back(name);
+  }
+  const std::vector folders(by_folder.begin(), by_folder.end());
+  InParallel(folders.size(), RequestsAtOnce(files.front().path()),
+             [&](size_t index) { CheckFolder(folders[index].first, folders[index].second); });
+}
+
+}  // namespace eshuf
