@@ -27,7 +27,7 @@ class Passes:
     """Over one epoch, by all of its loaders."""
 
     habits: Habits = field(default_factory=Habits)
-    readers: set[int] = field(default_factory=set)  # Loaders that have gone past a first batch.
+    readers: set[object] = field(default_factory=set)  # Loaders that went past a first batch.
     first: int | None = None  # The lowest number of a pass.
     is_done: bool = False  # Its only pass has been saved as ended.
     owed: Place | None = None  # Loaded, and no loop has begun there or later.

@@ -1,5 +1,6 @@
 """Moves a `Place` through the loops over an `EpochLoader`, or over a bare `EpochDataset`."""
 
+import uuid
 import weakref
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -71,6 +72,7 @@ class Position:
         self.refusal: str | None = None  # Why no loop may begin before a state is loaded.
         self.unbegun = weakref.WeakSet[Cursor]()
         self.open_loops: set[Cursor] = set()
+        self._name = uuid.uuid4()  # A later loader may get its `id`.
         self._place = Place()  # Without the epoch, which a saved match may replace.
         self._latest: Cursor | None = None  # The loop that `_place` is of.
         self._loaded: Place | None = None  # Until a loop from there has gone past its first batch.
@@ -263,7 +265,7 @@ class Position:
     def _note_reader(self) -> None:
         """At a loop's second batch. Beside another loader, this one may just be evaluating."""
         passes = self._passes
-        passes.readers.add(id(self))
+        passes.readers.add(self._name)
         is_unnumbered = self.batches.epoch.is_in_series and self._place.pass_number is None
         if is_unnumbered and self._place.reused and len(passes.readers) == 1:
             passes.habits.repeats = True
