@@ -206,9 +206,15 @@ TEST(JobsEnd, AJobOutlastsMinutesOfReadErrors) {
 }
 
 Task<> FailReadsForGood(Cluster& cluster, ApiClient& api) {
-  const std::set<size_t> failing = (co_await AddBlocksThatLieApart(cluster, api)).first;
+  co_await AddBlocksThatLieApart(cluster, api);
   const std::string committed = co_await Submit(api, "0");
   EXPECT_EQ(co_await EndOf(api, committed), "committed");
+  // All holders of a block, one of which also has the only copy of a segment.
+  const size_t with_segment = *PlacesOf(cluster, committed + "/s-").begin()->second.begin();
+  std::set<size_t> failing;
+  for (const auto& [block, holders] : PlacesOf(cluster, kBlocks)) {
+    if (holders.contains(with_segment)) failing = holders;
+  }
   for (const size_t machine : failing) ++WorkerOn(cluster, machine).disk.read_failures;
   const std::string job = co_await Submit(api, "1");
   EXPECT_EQ(co_await EndOf(api, job), "running");
