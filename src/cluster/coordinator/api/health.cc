@@ -119,6 +119,10 @@ class Look {
     described = {{"address", address}, {"state", "down"}};
     if (!reply.ok()) {
       Problem("coordinator {} is down: {}", address, reply.error().what());
+      if (std::string_view(reply.error().what()).find("versions differ: ") !=
+          std::string_view::npos) {
+        ++versions_["another"];
+      }
       co_return;
     }
     const pb::ProbeReply& probed = reply.value();
