@@ -24,3 +24,11 @@ dropping its data might have made enough.
 **Limits.** A disk that fills only after the member has looked still leaves it without data until there is room.
 If a second member loses its disk meanwhile, there is no quorum. Closing that gap takes keeping the old files until the copy is whole,
 which a full disk does not allow. `test_an_etcd_member_keeps_its_data_if_its_disk_fills_as_it_rejoins` is expected to fail.
+
+**A second look found no cure to take.** The old files would not help. A rejoin begins by removing the member, so until its promotion the cluster has two voters,
+whatever the disk holds, and the test takes one of them away in that time. These designs were worked through, and none was built:
+
+- *Reserving the room.* etcd makes its own log files, so the room must be let go before it starts.
+- *Letting the empty one of two voters vote by itself.* The survivor provably has every write, if it lists the learner without client URLs. But an empty disk must catch up before it votes.
+- *`--force-new-cluster` on the survivor.* It drops the entries that the survivor holds without knowing that they were committed.
+- *Keeping the old voter until the copy is whole.* This would do, but needs room for two copies on the very disks that lack it, a second peer address, and a promotion that first removes the old id.
