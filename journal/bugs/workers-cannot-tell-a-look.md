@@ -23,5 +23,6 @@ repeated. So the workers' states also say whether the run takes looks.
 
 **Test.** `tests/trainers/test_other_loaders.py`, `test_a_rank_whose_plain_workers_read_a_short_epoch_again_is_refused` and the one before it.
 
-**Cost.** The package replaces public methods of other libraries, which [it had stopped doing](../trainers-by-public-hooks.md). Any loader with workers and an iterable dataset gets the
-counting iterator, since only the workers know what a wrapper holds. It reads and sets the loaders' private `_iterator`. A subclass that calls no inherited `__iter__` is not followed.
+**Cost.** The package replaces public methods of other libraries, which [it had stopped doing](../trainers-by-public-hooks.md). At first, any loader with workers and an iterable dataset got the
+counting iterator, since only the workers know what a wrapper reads. But loaders of other data must stay as they are. So the dataset is looked for among the wrapper's attributes,
+and one that is hidden elsewhere is refused on several ranks. It reads and sets the loaders' private `_iterator`. A subclass that calls no inherited `__iter__` is not followed.

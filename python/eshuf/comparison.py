@@ -19,7 +19,7 @@ if TYPE_CHECKING:
     from eshuf.batches import Batches
 
 
-def _is_divided(batches: "Batches") -> bool:
+def is_divided(batches: "Batches") -> bool:
     return place_in_process_group() is not None and batches.rank().ranks > 1
 
 
@@ -63,7 +63,7 @@ class Comparison:
         batches, left = self._batches, self._batches.count(self._start)
         if self._has_failed:
             self._note_read(has_failed=False)
-        if not self._is_made and _is_divided(batches):
+        if not self._is_made and is_divided(batches):
             # Threads run in any order, so their loops are counted for each length of epoch.
             in_order = threading.current_thread() is threading.main_thread()
             self._loops = _loops(batches, "loop" if in_order else f"thread {len(batches.epoch)}")
@@ -104,7 +104,7 @@ class Reading(NamedTuple):
 def compare_resume(reading: Reading) -> None:
     """A worker that was given a state compares before its first batch."""
     batches, worker, start = reading
-    if _is_divided(batches):
+    if is_divided(batches):
         kind = f"worker {worker} {batches.epoch.order} {batches.global_batch_size}"
         claim = Claim(str(start), f"has a loader worker that begins after {start} records", 0)
         agree_on_loop(_loops(batches, kind), claim)
@@ -131,7 +131,7 @@ class WrappedComparison:
             raise ValueError(self._fault)
 
     def _compare(self, batches: "Batches", worker: int, start: int) -> None:
-        if not _is_divided(batches):
+        if not is_divided(batches):
             return
         if self._number is None:
             turn = turn_of(_loops(batches, "wrapped"))

@@ -12,7 +12,7 @@ from torch.utils.data import IterableDataset, get_worker_info
 from eshuf import loader_workers, other_loaders, under_accelerate, under_fabric, under_lightning
 from eshuf.batches import Batches, Division, Tail
 from eshuf.callers import is_called_from
-from eshuf.comparison import Reading, compare_resume
+from eshuf.comparison import Reading, compare_resume, is_divided
 from eshuf.never_short import NeverShort
 from eshuf.place import Place
 from eshuf.position import Cursor, Position
@@ -164,13 +164,15 @@ class EpochDataset(IterableDataset[Batch]):
             self._read_elsewhere, self._prepared = False, None
 
 
-def holds_dataset(holder: object, depth: int = 4) -> bool:
+def holds_dataset(holder: object, depth: float = 4) -> bool:
     """Whether an `EpochDataset` is among the parts of a loader or a wrapper."""
-    if isinstance(holder, EpochDataset) or depth == 0:
+    if isinstance(holder, EpochDataset) or depth <= 0:
         return isinstance(holder, EpochDataset)
-    parts = holder if isinstance(holder, list | tuple) else getattr(holder, "__dict__", {}).values()
-    some = itertools.islice(parts, 32)
-    return any(holds_dataset(each, depth - 1) for each in some if isinstance(each, Iterable))
+    parts: Iterable[object] = getattr(holder, "__dict__", {}).values()
+    if isinstance(holder, list | tuple | dict):
+        parts = itertools.islice(holder.values() if isinstance(holder, dict) else holder, 32)
+    depth -= 0.25 if isinstance(holder, IterableDataset) else 1  # Wrappers may be stacked high.
+    return any(holds_dataset(each, depth) for each in parts if isinstance(each, Iterable))
 
 
 def reads_dataset(loader: object) -> bool:
@@ -179,16 +181,23 @@ def reads_dataset(loader: object) -> bool:
 
 
 _datasets = weakref.WeakValueDictionary[uuid.UUID, EpochDataset]()
-other_loaders.follow()
+other_loaders.follow(reads_dataset)
 
 
 def _check_for_worker(
-    name: uuid.UUID, crew: uuid.UUID, rank: Rank, worker: int, start: int | None
+    name: uuid.UUID, crew: uuid.UUID | None, rank: Rank, worker: int, start: int | None
 ) -> bool:
     """In the rank's process."""
     if (dataset := _datasets.get(name)) is None:  # The worker has made it.
         return False
     dataset._before_workers_loop(rank)
+    if crew is None:
+        if is_divided(dataset.batches):
+            raise RuntimeError(
+                "the ranks cannot compare this loop, since its loader does not show that it reads "
+                "an EpochDataset: keep that in an attribute of its wrapper, or use an EpochLoader"
+            )
+        return False
     reading = Reading(dataset.batches, worker, start or 0)
     if start is not None:
         compare_resume(reading)

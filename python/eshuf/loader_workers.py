@@ -24,7 +24,7 @@ class Launch(NamedTuple):
     """What a rank knew when it started a worker."""
 
     address: Any  # Where it answers.
-    crew: uuid.UUID  # The workers that were started together.
+    crew: uuid.UUID | None  # The workers that were started together, if their loops are followed.
     fault: Exception | None  # Why the worker's loader would lose or repeat batches,
     fault_of_state: Exception | None  # or would at a resume.
 

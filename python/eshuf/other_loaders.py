@@ -55,6 +55,7 @@ class _Progress:
 
     readings: list[Reading]
     state: Any  # From which it resumed.
+    repeats: bool  # It lacks a state that may be meant for it, so it can only be a look.
     given: int = 0  # Batches.
     has_ended: bool = False
     is_saved: bool = False  # After its first batch.
@@ -87,23 +88,28 @@ class _Loops:
         self.latest: _Progress | None = None  # The loop that the loader's state is of.
         self.open = weakref.WeakSet["_Loop"]()
 
+    def has_lost_state(self) -> bool:
+        """Whether a loaded state has gone to what may be a look. Lightning may end an epoch after
+        one batch, and its callback checks the place."""
+        last = None if under_lightning.callbacks else self.latest
+        return bool(last and last.has_resumed() and last.may_be_a_look(is_open=bool(self.open)))
+
     def check_new_loop(self) -> None:
-        """Lightning may end an epoch after one batch, and its callback checks the place."""
-        if (last := self.latest) is None or under_lightning.callbacks:
+        """Within an open loop, it may be a look itself."""
+        if (last := self.latest) is None or self.open or under_lightning.callbacks:
             return
-        if last.may_be_a_look(is_open=bool(self.open)):
-            if last.has_resumed():
-                raise RuntimeError(_AFTER_ONE_BATCH)
-            if last.given and last.has_more() and not self.open:
-                self.crew.looked = True
-                if last.is_saved:
-                    raise RuntimeError(_SAVED_A_LOOK)
+        if last.repeats or self.has_lost_state():
+            raise RuntimeError(_AFTER_ONE_BATCH)
+        if last.given == 1 and last.has_more() and not last.has_ended:
+            self.crew.looked = True
+            if last.is_saved:
+                raise RuntimeError(_SAVED_A_LOOK)
 
     def check_state(self) -> None:
         if last := self.latest:
             others = [each.progress for each in self.open if each.progress is not last]
-            has_rival = any(x.readings and x.given + x.has_resumed() > 1 for x in others)
-            if not last.has_workers or (last.given < 2 and has_rival):
+            has_rival = any(x.given + x.has_resumed() > 1 for x in others)
+            if last.repeats or not last.has_workers or (last.given < 2 and has_rival):
                 raise RuntimeError(_TWO_LOOPS)
             last.is_saved = last.given > 0
 
@@ -128,8 +134,10 @@ class _Loop(Iterator[Any]):
 
     def __next__(self) -> Any:  # noqa: ANN401
         own = self.progress
-        if not own.has_workers and own.readings:
+        if not own.has_workers:
             raise RuntimeError(_WORKERS_TAKEN)
+        if own.repeats and own.given:
+            raise RuntimeError(_AFTER_ONE_BATCH)
         self._comparison.before_batch(own.given)
         self.take_state()
         try:
@@ -148,7 +156,7 @@ class _Loop(Iterator[Any]):
     def take_state(self) -> None:
         """A StatefulDataLoader would save the iterator that it has made last."""
         own, loops = self.progress, self._loops
-        if loops.latest is not own and self in loops.open and own.readings:
+        if loops.latest is not own and self in loops.open:
             loops.latest = own
             if self._loader._iterator is not None:
                 self._loader._iterator = self._source
@@ -166,8 +174,24 @@ def _batches_of(loader: Any) -> Batches | None:  # noqa: ANN401
     return batches if isinstance(batches, Batches) else None
 
 
-def _is_followed(loader: Any) -> bool:  # noqa: ANN401
-    return bool(loader.num_workers) and isinstance(loader.dataset, IterableDataset)
+@contextlib.contextmanager
+def _telling_workers(loader: Any, crew: uuid.UUID | None) -> Iterator[None]:  # noqa: ANN401
+    state, is_stateful = (
+        getattr(loader, "next_iter_state", None),
+        hasattr(loader, "next_iter_state"),
+    )
+    fault: Exception | None = under_lightning.fault_of_reader(None, is_stateful=is_stateful)
+    if loader_workers.is_unordered(loader) and loader.num_workers > 1:
+        fault = ValueError(loader_workers.UNORDERED)
+    elif state and state.get("_iterator_finished"):
+        fault = ValueError(_AFTER_THE_END)
+    faults = fault, under_accelerate.fault_of_state()
+    launch = loader_workers.Launch(loader_workers.address(), crew, *faults)
+    token = loader_workers.launch.set(launch)
+    try:
+        yield
+    finally:
+        loader_workers.launch.reset(token)
 
 
 @contextlib.contextmanager
@@ -182,19 +206,8 @@ def _launching(loader: Any) -> Iterator[None]:  # noqa: ANN401
         return
     crew = _crews[name := uuid.uuid4()] = _Crew(state=getattr(loader, "next_iter_state", None))
     crew.looked = loops.crew.looked or any(place.looked for place in places_in(crew.state))
-    fault: Exception | None = under_lightning.fault_of_reader(None, is_stateful=is_stateful)
-    if loader_workers.is_unordered(loader) and loader.num_workers > 1:
-        fault = ValueError(loader_workers.UNORDERED)
-    elif crew.state and crew.state.get("_iterator_finished"):
-        fault = ValueError(_AFTER_THE_END)
-    faults = fault, under_accelerate.fault_of_state()
-    token = loader_workers.launch.set(
-        loader_workers.Launch(loader_workers.address(), name, *faults)
-    )
-    try:
+    with _telling_workers(loader, name):
         yield
-    finally:
-        loader_workers.launch.reset(token)
     loops.crew, loops.is_launched = crew, True
 
 
@@ -209,8 +222,8 @@ def _begin_loop(loader: Any, own_iter: Callable[[Any], Any]) -> _Loop:  # noqa: 
     for each in loops.open:
         each.progress.has_workers &= each._source is not source
     readings = [Reading(batches, 0, 0)] if batches else loops.crew.readings
-    loops.latest, loops.crew.state = _Progress(readings, loops.crew.state), None
-    loops.is_launched = loader.persistent_workers
+    loops.latest = _Progress(readings, loops.crew.state, loops.has_lost_state())
+    loops.crew.state, loops.is_launched = None, loader.persistent_workers
     loops.open.add(loop := _Loop(loader, source, loops.latest))
     weakref.finalize(loop, _after_loop, loops, loops.latest)
     return loop
@@ -225,23 +238,26 @@ def _give_state(loader: Any, own_state: Callable[[Any], Any]) -> Any:  # noqa: A
     return own_state(loader)
 
 
-def _wrap(kind: type, name: str, around: Callable[[Any, Callable[[Any], Any]], Any]) -> None:
-    own = getattr(kind, name)
+def follow(reads_eshuf: Callable[[Any], bool]) -> None:
+    """Any other loader gives its own iterator and state, and nothing is kept of it."""
 
-    @functools.wraps(own)
-    def method(loader: Any) -> Any:  # noqa: ANN401
-        return around(loader, own) if _is_followed(loader) else own(loader)
+    def wrap(kind: type, name: str, around: Callable[[Any, Callable[[Any], Any]], Any]) -> None:
+        @functools.wraps(own := getattr(kind, name))
+        def method(loader: Any) -> Any:  # noqa: ANN401
+            if not (loader.num_workers and isinstance(loader.dataset, IterableDataset)):
+                return own(loader)
+            if reads_eshuf(loader):
+                return around(loader, own)
+            with _telling_workers(loader, None):  # They may come by a dataset in another way.
+                return own(loader)
 
-    setattr(kind, name, method)
+        setattr(kind, name, method)
 
-
-def follow() -> None:
-    """From now on. Nothing changes for a loop whose workers read no `EpochDataset`."""
-    _wrap(DataLoader, "__iter__", _begin_loop)
+    wrap(DataLoader, "__iter__", _begin_loop)
     with contextlib.suppress(ImportError):
         stateful = importlib.import_module("torchdata.stateful_dataloader").StatefulDataLoader
-        _wrap(stateful, "__iter__", _begin_loop)
-        _wrap(stateful, "state_dict", _give_state)
+        wrap(stateful, "__iter__", _begin_loop)
+        wrap(stateful, "state_dict", _give_state)
 
 
 def note_reading(name: uuid.UUID, reading: Reading) -> bool:

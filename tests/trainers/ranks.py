@@ -9,7 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import torch.distributed as dist
-from torch.utils.data import ChainDataset, DataLoader
+from torch.utils.data import ChainDataset, DataLoader, IterableDataset
 
 import eshuf
 from eshuf import agreement
@@ -21,6 +21,7 @@ READERS = {
     "no workers": lambda dataset: DataLoader(dataset, None),
     "forked workers": lambda dataset: DataLoader(dataset, None, num_workers=1),
     "wrapped": lambda dataset: DataLoader(ChainDataset([dataset]), None, num_workers=2),
+    "hidden": lambda dataset: DataLoader(Hiding(lambda: dataset), None, num_workers=1),
     "spawned workers": lambda dataset: DataLoader(
         dataset, None, num_workers=1, multiprocessing_context="spawn"
     ),
@@ -31,6 +32,14 @@ class Wrapper(ChainDataset):
     def __init__(self, dataset):
         super().__init__([dataset])
         self.state_dict, self.load_state_dict = dataset.state_dict, dataset.load_state_dict
+
+
+class Hiding(IterableDataset):
+    def __init__(self, find):
+        self.find = find
+
+    def __iter__(self):
+        return iter(self.find())
 
 
 def dataset_of(folder, size=10, tail="short", **options):

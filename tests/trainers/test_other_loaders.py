@@ -111,6 +111,18 @@ def test_a_look_after_a_resume_at_the_end_repeats_nothing(make, persistent, has_
     assert has_looked or take(second) == 10
 
 
+def test_after_one_resumed_batch_another_loop_can_only_be_a_look(make):
+    first, second = make(), make()
+    second.load_state_dict(state := [first.state_dict() for _ in first][3])
+    assert len([next(iter(second)) for _ in second]) == 6
+    second.load_state_dict(state)
+    next(loop := iter(second))
+    next(loop := iter(second))
+    for call in second.state_dict, loop.__next__:
+        with pytest.raises(RuntimeError, match="loader of their own"):
+            call()
+
+
 class Foreign(torch.utils.data.IterableDataset):
     def __iter__(self):
         return iter(range(5))
@@ -121,4 +133,5 @@ def test_a_loader_of_other_data_does_what_it_always_did(epochs):
     loader = StatefulDataLoader(Foreign(), None, num_workers=1, persistent_workers=True)
     take(loop := iter(loader), 3)
     next(iter(loader))
+    assert loop is loader._iterator
     assert (loader.state_dict() == loop.state_dict(), [*loop]) == (True, [1, 2, 3, 4])

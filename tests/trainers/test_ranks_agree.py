@@ -176,6 +176,12 @@ def test_a_rank_whose_plain_workers_read_a_short_epoch_again_is_refused(store, k
     assert "would lose and repeat records" in read[1]
 
 
+def test_a_wrapper_that_hides_its_dataset_is_refused_on_several_ranks(store, kinds):
+    arguments = {"folders": [kinds["first"]] * 2, "reader": "hidden"}
+    with started(store, "made_before_the_group", **arguments) as ranks:
+        assert "an attribute of its wrapper" in ranks[0].communicate(timeout=PATIENCE_S)[1]
+
+
 def test_a_wrapper_may_read_two_datasets_in_different_turns(store, kinds):
     both = [kinds["first"], kinds["validation"]]
     assert together(run(store, "chained", folders=[both, both[::-1]])) == sorted(ALL + ALL[:30])
