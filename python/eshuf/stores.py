@@ -4,6 +4,7 @@ import contextlib
 import functools
 import os
 import re
+import time
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -13,6 +14,8 @@ from eshuf.api import Patience
 from eshuf.errors import RefusedError
 
 _PASSING_CODES = re.compile("RequestTimeout|Throttl|TooManyRequests|SlowDown|RequestLimitExceeded")
+_KEY_CODES = re.compile("SignatureDoesNotMatch|InvalidAccessKeyId|InvalidToken")
+_ROTATION_STEP_SECONDS = 30  # Three values change in two steps, one for each try of `read`.
 
 
 class Store(Protocol):
@@ -63,11 +66,12 @@ class DiskStore:
             raise RefusedError(f"{self.folder} has no {name}") from error
 
 
-@dataclass(frozen=True)
+@dataclass(eq=False)
 class S3Store:
     bucket: str
     prefix: str  # Empty, or ends in a slash.
     patience_seconds: float
+    has_read: bool = False  # So keys that do not fit may be in the middle of a rotation.
     gap_bytes: ClassVar[int] = 512 << 10
 
     def read(self, name: str, begin: int = 0, end: int | None = None) -> bytes:
@@ -87,10 +91,10 @@ class S3Store:
         if end is not None:
             request["Range"] = f"bytes={begin}-{end - 1}"
         place = f"s3://{self.bucket}/{self.prefix}{name}"
-        patience = Patience(self.patience_seconds)
+        patience, rotated_by = Patience(self.patience_seconds), None
         for _ in patience.attempts():
             try:
-                return bytes(_s3_client(os.getpid()).get_object(**request)["Body"].read())
+                content = bytes(_s3_client(os.getpid()).get_object(**request)["Body"].read())
             except (
                 exceptions.HTTPClientError,
                 exceptions.IncompleteReadError,
@@ -101,10 +105,17 @@ class S3Store:
                 failure: Exception = error
             except exceptions.ClientError as error:
                 status = error.response["ResponseMetadata"]["HTTPStatusCode"]
-                passes = _PASSING_CODES.search(error.response["Error"].get("Code") or "")
-                if status < 500 and status not in (408, 429) and not passes:
+                code, failure = error.response["Error"].get("Code") or "", error
+                if self.has_read and _KEY_CODES.search(code):
+                    rotated_by = rotated_by or time.monotonic() + _ROTATION_STEP_SECONDS
+                    _s3_client.cache_clear()
+                    if time.monotonic() < rotated_by:
+                        continue
+                if status < 500 and status not in (408, 429) and not _PASSING_CODES.search(code):
                     raise RefusedError(f"{place}: {error}") from error
-                failure = error
+            else:
+                self.has_read = True
+                return content
         raise patience.give_up(f"{place}: {failure}") from failure
 
 
