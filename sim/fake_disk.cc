@@ -142,6 +142,10 @@ void FakeDisk::Call(std::string_view name, Use use, uint64_t bytes) {
   work->disk_done = std::max(work->disk_done, now) + (1us * microseconds_per_call);
   if (hardware == nullptr || (cached && use != Use::kWrite) || bytes == 0) return;
   Device& device = use == Use::kRead ? hardware->disk_reads : hardware->disk_writes;
+  if (hardware->speeds.disk_is_fair) {
+    work->calls_to_serve.emplace_back(&device, bytes);
+    return;
+  }
   work->disk_done = std::max(work->disk_done, device.Serve(now, bytes));
 }
 

@@ -21,6 +21,9 @@ struct HardwareSpeeds {
   uint64_t slice_bytes;
 
   bool cached;  // Whether the page cache hides all reads, and all writes of scratch files.
+
+  // If so, threads take turns at the disk, so even the smallest call waits for all others.
+  bool disk_is_fair = false;
 };
 
 // Serves one user at a time, in order of arrival.

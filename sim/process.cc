@@ -6,6 +6,8 @@
 #include <tuple>
 #include <utility>
 
+#include "runtime/base/bytes.h"
+
 namespace eshuf::sim {
 namespace {
 
@@ -14,6 +16,7 @@ constexpr Duration kSleepMax = 1000h;
 constexpr Duration kOffloadMax = 12s;
 constexpr int kStallFactor = 20;
 constexpr Duration kHungDiskPoll = 100ms;
+constexpr uint64_t kDiskSliceBytes = 64 * kKiB;
 
 }  // namespace
 
@@ -59,16 +62,19 @@ Task<> Process::RunOnThread(std::function<void()> work) {
   };
   std::unique_ptr<const int, decltype(cancelled)> on_disk(used.disk_hangs, cancelled);
   co_await world_->SleepUntil(std::max(used.disk_done, world_->now() + dice.UpTo(half)));
+  for (const auto& [disk, bytes] : used.calls_to_serve) co_await Use(*disk, bytes, kDiskSliceBytes);
   while (on_disk && *on_disk > 0) co_await Sleep(kHungDiskPoll);
-  if (network_.hardware != nullptr) co_await Compute(*network_.hardware, used.disk_bytes);
+  if (Hardware* const hardware = network_.hardware) {
+    co_await Use(hardware->cores, used.disk_bytes, hardware->speeds.slice_bytes);
+  }
   std::ignore = on_disk.release();
   if (failure) std::rethrow_exception(failure);
 }
 
-Task<> Process::Compute(Hardware& hardware, uint64_t bytes) {
+Task<> Process::Use(Device& device, uint64_t bytes, uint64_t slice_bytes) {
   for (uint64_t slice = 0; bytes > 0; bytes -= slice) {
-    slice = std::min(bytes, hardware.speeds.slice_bytes);
-    co_await world_->SleepUntil(hardware.cores.Serve(world_->now(), slice));
+    slice = std::min(bytes, slice_bytes);
+    co_await world_->SleepUntil(device.Serve(world_->now(), slice));
   }
 }
 

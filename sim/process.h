@@ -46,7 +46,7 @@ class Process final : public Host {
 
  private:
   Task<> RunOnThread(std::function<void()> work) override;
-  Task<> Compute(Hardware& hardware, uint64_t bytes);
+  Task<> Use(Device& device, uint64_t bytes, uint64_t slice_bytes);
   Task<> Supervise(Task<> task);
 
   World* world_;

@@ -23,6 +23,9 @@ struct Trial {
   uint64_t blocks_each = 70;
   uint64_t record_bytes = 1000;
   size_t jobs = 1;
+  unsigned cores = 2;
+  Duration rest = 30s;  // After the load.
+  bool disk_is_fair = false;
   std::vector<Device Hardware::*> slow{&Hardware::disk_reads, &Hardware::disk_writes};
   double slowness = 100;
   double needs_seconds = 120;  // The slow devices do.
@@ -37,7 +40,7 @@ Task<> RunJob(ApiClient& api, size_t seed) {
 Task<> ShuffleSlowly(const Trial& trial, Cluster& cluster, ApiClient& api) {
   const uint64_t bytes = trial.machines * trial.bytes_each;
   co_await AddDataset(api, "data", bytes, trial.machines * trial.blocks_each, trial.record_bytes);
-  co_await cluster.client.Sleep(30s);
+  co_await cluster.client.Sleep(trial.rest);
   for (Server* worker : cluster.Workers()) {
     Hardware& hardware = *worker->disk.hardware;
     for (const auto device : trial.slow) (hardware.*device).slowness = trial.slowness;
@@ -56,6 +59,8 @@ uint64_t SetbacksOf(const Trial& trial, uint64_t seed) {
   plan.worker_memory_bytes = trial.memory_bytes;
   plan.hardware->link_bytes_per_second = plan.hardware->disk_bytes_per_second = kBytesPerSecond;
   plan.hardware->core_bytes_per_second = 6 * kBytesPerSecond;
+  plan.hardware->disk_is_fair = trial.disk_is_fair;
+  plan.compute.cores = trial.cores;
   Outcome outcome = Play(seed, plan, std::bind_front(ShuffleSlowly, std::cref(trial)));
   EXPECT_EQ(outcome.violation, "");
   return outcome.counts["second_attempts"] + outcome.counts["runs_given_up"] +
@@ -104,7 +109,13 @@ std::vector<Trial> Trials() {
   Trial writes = large;
   writes.name = "OnlyWritesBehindMuchMemory";
   writes.slow = {&Hardware::disk_writes};
+  Trial fair = large;
+  fair.name = "DisksThatAreSlowToListTheirBlobs";
+  fair.cores = 4;
+  fair.rest = 0s;  // The healer has yet to look at the dataset.
+  fair.disk_is_fair = true;
   return {large,
+          fair,
           writes,
           {.name = "OnlyWrites", .machines = 8, .slow = writes.slow},
           {.name = "DisksUnderThreeJobs", .jobs = 3, .needs_seconds = 360},

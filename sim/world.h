@@ -12,6 +12,7 @@
 
 #include "runtime/io/host.h"
 #include "sim/dice.h"
+#include "sim/hardware.h"
 
 namespace eshuf::sim {
 
@@ -29,6 +30,7 @@ struct Offloaded {
   const int* disk_hangs = nullptr;  // Of the disk that it used, if any.
   Instant disk_done;
   uint64_t disk_bytes = 0;
+  std::vector<std::pair<Device*, uint64_t>> calls_to_serve;  // By a fair disk, with their bytes.
 };
 
 class World {

@@ -16,8 +16,10 @@
 namespace eshuf {
 namespace {
 
-// Each may take a seek, and the caller hears a sign of life between the steps.
-constexpr size_t kListedInAStep = 64;
+// The caller hears a sign of life between the steps. Each blob may take a seek, or wait behind a
+// job's reads, so the steps are only as large as the disk gets through in about this time.
+constexpr Duration kListStepTime = 250ms;
+constexpr size_t kListedInAStepMax = 64;
 constexpr size_t kListPageBytes = 16 * kKiB;
 
 // What all workers of a machine may have on its way to them, however small they are.
@@ -163,6 +165,7 @@ class BlobService {
     pb::HeldBlobs held;
     bool shows_any = false;
     bool done = false;
+    size_t in_a_step = 2;
     const auto step = [&] {
       if (!next) {
         blobs.permits().Revoke(owner, request.permit());
@@ -171,7 +174,7 @@ class BlobService {
         done = held.folder_unreadable();
         next = blobs.WalkNames(owner);
       }
-      for (size_t left = kListedInAStep; left > 0 && !done; --left) {
+      for (size_t left = in_a_step; left > 0 && !done; --left) {
         const std::optional<std::string> name = next();
         if (name) Show(blobs, request, *name, held);
         done = !name;
@@ -187,7 +190,10 @@ class BlobService {
         held.Clear();
       }
       co_await ShowLife(worker_->host, caller.channel, shown);
+      const Instant began = worker_->host.Now();
       co_await worker_->host.Offload(step);
+      const size_t fitting = in_a_step * kListStepTime / (worker_->host.Now() - began + 1us);
+      in_a_step = std::clamp<size_t>(fitting, 1, std::min(4 * in_a_step, kListedInAStepMax));
     }
     co_await caller.channel.Send(held);
   }
