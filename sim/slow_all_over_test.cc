@@ -1,5 +1,4 @@
 // On machines that are all equally slow, a job takes about what they need, and does its work once.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <functional>
@@ -67,11 +66,10 @@ uint64_t SetbacksOf(const Trial& trial, uint64_t seed) {
          outcome.counts["job_makes_way"];
 }
 
-// Expected to fail, see journal/bugs/slow-disks-derail-waves.md.
-TEST(OpenBug, ThreeMachinesWithEquallySlowLinksDoTheirWorkOnce) {
+TEST(SlowLinks, ThreeMachinesWithEquallySlowLinksDoTheirWorkOnce) {
   const Trial trial{.slow = {&Hardware::link_in, &Hardware::link_out}};
   const uint64_t setbacks = SetbacksOf(trial, 1) + SetbacksOf(trial, 2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(setbacks, 0), "setbacks");
+  EXPECT_EQ(setbacks, 0);
 }
 
 Task<> HangAllThenOne(Cluster& cluster) {

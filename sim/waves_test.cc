@@ -1,5 +1,4 @@
 // Jobs in waves: what they read and write, and what a fault costs them, in virtual time.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -251,7 +250,6 @@ Task<> TimeJobsBesideAFeud(double& longest, Cluster& cluster, ApiClient& api) {
   }
 }
 
-// An open bug, so this is expected to fail: see journal/bugs/slow-way-round-a-feud.md.
 TEST(Waves, LaterJobsGetRoundAFeudAsSoonAsTheFirst) {
   const ClusterPlan plan{.worker_memory_bytes = 68'500'000,
                          .links = {.delay = 1500us, .bytes_per_second = 3'000'000}};
@@ -260,7 +258,7 @@ TEST(Waves, LaterJobsGetRoundAFeudAsSoonAsTheFirst) {
     EXPECT_EQ(Play(seed, plan, std::bind_front(TimeJobsBesideAFeud, std::ref(longest))).violation,
               "");
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest, 10), "longest");
+  EXPECT_LT(longest, 10);
 }
 
 Task<> ReadDamagedWovenSegments(Cluster& cluster, ApiClient& api) {

@@ -53,9 +53,10 @@ takeover wait longer when most workers are slow, and the check of stored data re
 - The takeover's longer wait also held up a job that had given way, which has nothing to take over. `JobsEnd.TwoShortOutagesDoNotAddUp` showed that,
   and such a job no longer asks the workers.
 
+**Later.** The case still failed now and then, [because of the healer](slow-listing-derails-a-job.md). Three machines whose links were all 100 times slower wrote 14 to 81% more,
+[because progress was counted in whole pulls](verdicts-on-receivers-flicker.md).
+
 **Still open.**
 
-- With links that are all 100 times slower, three machines still take one another for late, and write 14 to 81% more. Eight of 32 MB do so in
-  half of the seeds. Those jobs end within twice the links' time. `OpenBug.ThreeMachinesWithEquallySlowLinksDoTheirWorkOnce` is expected to fail.
 - With simulated disks of under 100 kB/s, the exchange ended but the commit did not, since the disks' own tests and the storing of documents
   timed out. Since the fourth cause was fixed, one of three such jobs commits.

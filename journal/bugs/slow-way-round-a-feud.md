@@ -1,16 +1,16 @@
-# A job can take a minute to get round a machine that reaches only half of the others
+# A job could take minutes to get round a machine that reached only some others
 
-**Found by** the simulator: seed 92994 at `b1b8858`, one of 100,000.
+**Found by** the simulator: seeds 92994 at `b1b8858` and 13802 at `cf7eb051`. Later `Waves.AWorkerThatMostOthersCannotReachLosesItsCells` took
+113 s in place of about 33, once an unrelated change had shifted its random choices. That was one run in a hundred.
 
-**How it shows.** One of 16 machines is cut off from half of the workers for good, another has unreadable sectors, and a third loses
-power for 12 s. A small job ends 48 s after the last fault, where the simulator allows 45. Given more time, it commits with the right bytes.
+**How it showed.** The driver blamed one worker after the other, most of which only waited for the machine that was cut off. Given time, the job committed with the right bytes.
 
-**Cause.** From the log alone: the driver blames one worker for being late every 5 s, and most of those only wait for the machine that is cut off.
+**Cause.** Both ends of a broken link wait alike, so lateness cannot tell them apart. A verdict on a sound end moved its runs onto the machine that was cut off. Each wrong verdict
+made the job more patient, and since most tasks stood still, standing still became the usual pace.
 
-**Why it is open.** Whom to blame in such a feud is a guess, and blaming both ends at once can cost a job all its workers. The check stays as it is.
+**Fix.** An order task reports the sources that have answered none of its pulls for 2.5 s, and for five times as long as a pull usually takes. The driver collects those pairs, and does without the
+worker that is in most of them, until no pair is left. It tries that worker again 30 s after the last report. Silent workers are left out of this.
 
-**In waves.** Seed 13802, which also fails at `cf7eb051`, showed it with five machines, of which one could not reach two others. Its first two jobs took 3 s
-each. The third blamed four of the five in turn, made suspects of the two innocent ends, and stood at 97% after 45 s.
+**Tests.** `Waves.LaterJobsGetRoundAFeudAsSoonAsTheFirst`, whose worst job went from 16 s to 5.1, and `BrokenLinks.*`.
 
-**Test.** `Waves.LaterJobsGetRoundAFeudAsSoonAsTheFirst` is expected to fail. In its eight runs, the first job takes 3 to 5 s, and the worst of the next
-five 9 to 16 s. The jobs after that one take under a second again.
+**Cost.** A link that breaks for a few seconds keeps one of its ends from new work for half a minute. Each job learns for itself, which takes it about 3 s.

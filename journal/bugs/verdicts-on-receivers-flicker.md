@@ -20,3 +20,16 @@ The hiccup of 6 s now costs 4.0 to 7.0 s, and the test allows less than 7. In si
 64.0 s, the worst slow cores from 88.6 to 80.8, and the worst narrow link from 73.1 to 74.9. Killed machines, slow links and slow disks cost the same as before.
 
 **Tests.** Both in `sim/wave_pace_test.cc`, unchanged.
+
+## It still flickered
+
+Over 20 other seeds, each of the two tests broke its bound in 4.
+
+- **Progress was counted in whole pulls,** of which 40 are under way. When measuring began afresh, those that were nearly done made a slow receiver seem as quick as the others for 3 s, and it was
+  taken back. Tasks now also report what has arrived of the pulls under way. One rule then tells whether a task keeps up, where there were two. A receiver at two thirds of the speed takes 65.7 to 68.3 s, where it took up to 73.3.
+  The same noise had made three machines with equally slow links take one another for late.
+- **A worker that had recovered made no runs until it was taken back.** So it had to pull a seventh more, over the link that the whole job waited for. It now makes runs as soon as it keeps up. The hiccup costs
+  4.4 to 6.8 s, where it cost up to 7.8. The link itself loses 5 s, and the spread comes from which range of cells that worker has, so this bound has little margin.
+
+Three things failed. With the exact measure for a first verdict too, that came 4 s later, and the slow receiver took up to 70.5 s. Only pulls that have ended let a wave close, so those still say how much a task holds up the others.
+A wider window for the task that is behind gained nothing, since its link was full already. And when a late receiver went on making runs, it slowed the others until it seemed to keep up: 67 to 82 s.

@@ -237,6 +237,7 @@ size_t Channel::ReadArrived(std::span<char> into) {
     const std::optional<size_t> count = stream_->TryRead(small ? std::span(ahead_buffer_) : into);
     if (!count) throw Broken("closed");
     if (*count == 0) break;
+    wire_bytes_received_.fetch_add(*count, std::memory_order_relaxed);
     if (small) {
       ahead_ = {ahead_buffer_.data(), *count};
     } else {

@@ -4,6 +4,7 @@
 #include <google/protobuf/message_lite.h>
 
 #include <array>
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -102,6 +103,9 @@ class Channel {
   // False if a frame was left half sent.
   [[nodiscard]] bool between_frames() const { return !writing_; }
 
+  // Also those of a frame that has arrived only in part. Another task may ask.
+  [[nodiscard]] uint64_t wire_bytes_received() const { return wire_bytes_received_; }
+
   [[nodiscard]] bool secured() const { return ciphers_.has_value(); }
   [[nodiscard]] bool has_packer() const { return packer_ != nullptr; }
   void set_packer(FramePacker* packer) { packer_ = packer; }
@@ -186,6 +190,7 @@ class Channel {
   Priority priority_ = Priority::kBatch;
   bool header_read_ = false;
   bool writing_ = false;
+  std::atomic<uint64_t> wire_bytes_received_ = 0;  // Offloaded work reads too.
 
   // Lets one system call fetch a header and a small message. A thousand peers cost 384 kB.
   std::array<char, 192> ahead_buffer_{};

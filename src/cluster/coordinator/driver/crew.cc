@@ -63,6 +63,11 @@ Late Crew::LateWith(WorkerId worker) const {
   return late != late_.end() ? late->second.with : Late::kNothing;
 }
 
+Late Crew::LateAsSource(WorkerId worker) const {
+  const auto late = late_.find(worker);
+  return late != late_.end() && !late->second.recovers ? late->second.with : Late::kNothing;
+}
+
 Duration Crew::LateFor(WorkerId worker) const {
   const auto late = late_.find(worker);
   return late != late_.end() ? fleet_.host.Now() - late->second.since : 0s;
@@ -74,7 +79,7 @@ bool Crew::HasRelapsed(WorkerId worker) const {
 }
 
 std::tuple<Late, double> Crew::Rank(WorkerId worker) const {
-  const Late late = fleet_.roster.Find(worker)->stalls ? Late::kSigns : LateWith(worker);
+  const Late late = fleet_.roster.Find(worker)->stalls ? Late::kSigns : LateAsSource(worker);
   return {late, late == Late::kNothing ? 0 : fleet_.roster.ScoreOf(worker)};
 }
 
@@ -166,6 +171,8 @@ bool Crew::HasDeliveredSince(WorkerId worker, Instant since) const {
 // Of those that are no longer `found` late.
 void Crew::LiftVerdicts(const Verdicts& found, Instant now) {
   for (auto& [worker, late] : late_) {
+    late.recovers =
+        late.with == Late::kWaves && !found.contains(worker) && now - late.since > kKeepingUpMin;
     if (!late.is_behind || late.with != Late::kSigns || found.contains(worker)) continue;
     late.with = Late::kWaves;
     late.until = std::max(late.until, now + kRestAfterFailure);

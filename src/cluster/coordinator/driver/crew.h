@@ -70,6 +70,9 @@ class Crew {
   [[nodiscard]] Late LateWith(WorkerId worker) const;
   [[nodiscard]] Duration LateFor(WorkerId worker) const;
 
+  // A worker that recovers makes runs again at once, or it would have more to pull than the others.
+  [[nodiscard]] Late LateAsSource(WorkerId worker) const;
+
   // For one that is found late in waves: whether it had been before, and was on time in between.
   [[nodiscard]] bool HasRelapsed(WorkerId worker) const;
 
@@ -123,6 +126,7 @@ class Crew {
     Instant until;           // At least.
     Instant judged;          // When it was last found so.
     bool is_behind = false;  // With the waves. A silence in between does not end that.
+    bool recovers = false;   // It is, but keeps up with them just now.
   };
 
   void LiftVerdicts(const Verdicts& found, Instant now);

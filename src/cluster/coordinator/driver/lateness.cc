@@ -143,6 +143,7 @@ Crew::Verdicts Lateness::Judge(std::span<const Attempt* const> under_way, bool r
   KeepWithinBudget(late);
   Charge(late);
   GrowIfMistaken(late);
+  AvoidBrokenLinks(under_way, late);
   for (const auto [worker, with] : late) {
     arrears_.erase(worker);
     // A worker on a slow link is silent for a moment again and again, and must still be measured.
@@ -311,7 +312,8 @@ void Lateness::MeasurePaces(std::span<const Attempt* const> under_way) {
       .lap = lap, .spread = crew_->crowded() ? 1 : Spread(), .waves_open = waves_open_};
   wave_time_ = lap * norm.spread / waves_;
   if (!paces_.AreKnown()) return;
-  for (const auto& [worker, pace] : paces_.SlowerThan(norm)) Observation(worker).pace = pace;
+  for (const auto& [worker, pace] : paces_.SlowerThan(norm, behind_))
+    Observation(worker).pace = pace;
 }
 
 // For how long it has shown no progress, unless it may be waiting for other workers.
@@ -349,6 +351,30 @@ void Lateness::GrowIfMistaken(const Crew::Verdicts& late) {
     if (machines_blamed_.size() > StragglersMax(fleet_.roster.Machines())) {
       grown_ = worked_ / 2;
     }
+  }
+}
+
+// That needs no budget, since there is nothing to wait for.
+void Lateness::AvoidBrokenLinks(std::span<const Attempt* const> under_way, Crew::Verdicts& late) {
+  const Instant now = fleet_.host.Now();
+  for (const Attempt* attempt : under_way) {
+    for (const WorkerId source : IdsIn<WorkerId>(attempt->status.cut_off_from())) {
+      // One that has just come back may not have been asked since.
+      const Member* const member = fleet_.roster.Find(source);
+      if (member != nullptr && member->live && attempt->heard - member->steady_since > kDeadAfter) {
+        broken_links_.Note(attempt->worker, source, attempt->heard);
+      }
+    }
+  }
+  for (const auto [worker, with] : late) {
+    if (with == Late::kSigns) broken_links_.Forget(worker);
+  }
+  for (const WorkerId worker : broken_links_.ToAvoid(now)) {
+    if (crew_->LateWith(worker) < Late::kWaves) {
+      fleet_.host.Log("links_broken", "{} and other workers cannot reach one another",
+                      fleet_.roster.Find(worker)->name());
+    }
+    Raise(late, worker, Late::kWaves);
   }
 }
 

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "cluster/coordinator/driver/attempts.h"
+#include "cluster/coordinator/driver/broken_links.h"
 #include "cluster/coordinator/driver/crew.h"
 #include "cluster/coordinator/driver/standstills.h"
 #include "cluster/coordinator/driver/wave_paces.h"
@@ -47,6 +48,7 @@ class Lateness {
   void MeasureSlack(std::span<const Attempt* const> under_way);
   void GrowIfMistaken(const Crew::Verdicts& late);
   Crew::Verdicts Verdicts();
+  void AvoidBrokenLinks(std::span<const Attempt* const> under_way, Crew::Verdicts& late);
   void SpreadOverMachines(Crew::Verdicts& late) const;
   void KeepWithinBudget(Crew::Verdicts& late);
   [[nodiscard]] double ScoreForLateRuns(WorkerId worker) const;
@@ -60,6 +62,7 @@ class Lateness {
   uint32_t waves_open_;
   bool has_stand_ins_ = false;
   WavePaces paces_;
+  BrokenLinks broken_links_;
   std::map<WorkerId, Instant> stuck_since_;
   Standstills standstills_;
   Standstills stores_;                     // Of parts, also if the pulls go on meanwhile.

@@ -19,7 +19,7 @@ constexpr double kScanInLaps = 0.5;
 // Those who stand in for a worker get a sixteenth more to do, so it must cost more than that.
 constexpr double kDragFactor = 1.15;
 constexpr double kKeepingUpFactor = 1.1;
-constexpr Duration kShortMemory = 2s;
+constexpr Duration kShortMemory = 1s;
 constexpr size_t kWorkersForEachLeft = 25;
 
 Duration OfSeconds(double seconds) { return std::chrono::duration_cast<Duration>(1s * seconds); }
@@ -61,26 +61,27 @@ void WavePaces::Follow(std::span<const Attempt* const> under_way, Instant now, D
     // A task that says nothing is not known to be idle.
     const double busy = status.seconds() - status.seconds_idle() +
                         std::max(Seconds(now - attempt->heard - kStatusWait), 0.0);
+    // Pulls end in bunches, so those that have ended are a poor measure of a few seconds.
+    const double fraction = status.fraction() + status.fraction_arriving();
     const auto [entry, is_new] = tracks_.try_emplace(*attempt);
     Track& track = entry->second;
     if (is_new || track.begun != attempt->begun) {
       track = {.begun = attempt->begun,
                .idled = now,
-               .fraction_when_idle = status.fraction(),
+               .pulled_when_idle = status.fraction(),
                .seconds_busy = busy,
-               .fraction = status.fraction()};
+               .fraction = fraction};
     }
     if (std::exchange(track.seconds_idle, status.seconds_idle()) < status.seconds_idle()) {
       track.idled = now;
-      track.fraction_when_idle = status.fraction();
+      track.pulled_when_idle = status.fraction();
     }
     track.busy_in_vain =
-        status.fraction() > track.fraction ? 0 : track.busy_in_vain + busy - track.seconds_busy;
+        fraction > track.fraction ? 0 : track.busy_in_vain + busy - track.seconds_busy;
+    track.pulled = status.fraction();
     track.waves_lacked = attempt->waves_lacked;
-    const Effort more{
-        .busy = busy - std::exchange(track.seconds_busy, busy),
-        .gained =
-            std::max(status.fraction() - std::exchange(track.fraction, status.fraction()), 0.0)};
+    const Effort more{.busy = busy - std::exchange(track.seconds_busy, busy),
+                      .gained = fraction - std::exchange(track.fraction, fraction)};
     track.lately.Add(more, std::exp(-passed / Seconds(memory)));
     track.just_now.Add(more, std::exp(-passed / Seconds(kShortMemory)));
     track.left = 1.0 * attempt->waves_lacked / status.lacks_wave_size();
@@ -110,7 +111,8 @@ double WavePaces::LapSecondsWithoutTheSlowest() const {
   return LongestBut(std::move(laps), 1 + (pulling.size() / kWorkersForEachLeft));
 }
 
-std::map<WorkerId, WavePace> WavePaces::SlowerThan(const PaceNorm& norm) const {
+std::map<WorkerId, WavePace> WavePaces::SlowerThan(const PaceNorm& norm,
+                                                   const std::set<WorkerId>& behind) const {
   const double lap = Seconds(norm.lap) * norm.spread;
   // Going on without a few gains nothing if the next are as slow.
   const double lap_of_the_rest = std::pow(kDragFactor, norm.spread) *
@@ -125,13 +127,13 @@ std::map<WorkerId, WavePace> WavePaces::SlowerThan(const PaceNorm& norm) const {
         .rest = {.length = OfSeconds(std::max(track.left * track.lately.LapSeconds(), stalled)),
                  .usual = OfSeconds(lap * laps_without)},
         .since_idle = followed_ - track.idled,
-        .keeps_up = track.just_now.Beyond(Seconds(norm.lap)) <= 0s ||
-                    track.lately.Beyond(kKeepingUpFactor * Seconds(norm.lap)) <= kLateMargin};
+        .keeps_up = track.just_now.Beyond(kKeepingUpFactor * Seconds(norm.lap)) <= 0s};
     if (Seconds(pace.rest.length) > lap_of_the_rest * std::max(track.left, kScanInLaps)) {
-      pace.drag = pace.since_idle -
-                  OfSeconds(lap_of_the_rest * (track.fraction - track.fraction_when_idle));
+      pace.drag =
+          pace.since_idle - OfSeconds(lap_of_the_rest * (track.pulled - track.pulled_when_idle));
     }
-    if (pace.keeps_up && pace.lately.Excess() <= 0s && pace.drag <= 0s) continue;
+    const bool stays_behind = !pace.keeps_up && behind.contains(attempt.worker);
+    if (!stays_behind && pace.lately.Excess() <= 0s && pace.drag <= 0s) continue;
     WavePace& worst = slow.try_emplace(attempt.worker, pace).first->second;
     if (worst.rest.Excess() < pace.rest.Excess()) worst = pace;
   }

@@ -29,8 +29,10 @@ class WavePaces {
   [[nodiscard]] Duration UsualLap() const;
 
   // Of the workers that have been busy for longer than such a lap explains. A task that is busy and
-  // gains nothing is taken to need as long again for each open wave that it lacks.
-  [[nodiscard]] std::map<WorkerId, WavePace> SlowerThan(const PaceNorm& norm) const;
+  // gains nothing is taken to need as long again for each open wave that it lacks. Those that are
+  // `behind` stay among them until they keep up.
+  [[nodiscard]] std::map<WorkerId, WavePace> SlowerThan(
+      const PaceNorm& norm, const std::set<WorkerId>& behind = {}) const;
 
   // Its tasks are measured afresh.
   void Forget(WorkerId worker);
@@ -47,7 +49,8 @@ class WavePaces {
   struct Track {
     Instant begun;  // Tells attempts with the same id apart.
     Instant idled;
-    double fraction_when_idle = 0;
+    double pulled = 0;  // By pulls that have ended, since only those let waves close.
+    double pulled_when_idle = 0;
     Instant followed;
     double seconds_idle = 0;  // As last seen. So are the next two.
     double seconds_busy = 0;

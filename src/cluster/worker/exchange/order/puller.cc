@@ -1,6 +1,8 @@
 #include "cluster/worker/exchange/order/puller.h"
 
 #include <algorithm>
+#include <memory>
+#include <set>
 #include <utility>
 
 #include "cluster/protocol/task_memory.h"
@@ -274,14 +276,18 @@ void Puller::StartPulls() {
 }
 
 void Puller::Report() {
-  reported_ = host_->Now();
+  const Instant before = std::exchange(reported_, host_->Now());
   pb::TaskStatus& status = task_->status;
   status.set_fraction(kFractionPulled *
                       (1.0 * queue_->slots_received() / std::max(job_->slots(), 1U)));
   intake_->Report(status);
   status.clear_stuck_on();
   status.clear_runs_missing();
+  double slots_arriving = 0;
   for (const Source& source : sources_) {
+    if (source.share_arrived) {
+      slots_arriving += source.share_arrived() * static_cast<double>(SlotsIn(source.asking));
+    }
     if (source.lacks_runs) {
       for (const SlotRange run : source.asking) {
         pb::MissingRun& missing = *status.add_runs_missing();
@@ -292,11 +298,39 @@ void Puller::Report() {
       status.add_stuck_on(source.peer.id());
     }
   }
+  status.set_fraction_arriving(
+      static_cast<float>(kFractionPulled * slots_arriving / std::max(job_->slots(), 1U)));
+  // A pause of this worker's own does not count.
+  ReportBrokenLinks(std::min(reported_ - before, kLateMargin));
+}
+
+// A pull ends when its runs move, so the waits for one source add up until it answers.
+void Puller::ReportBrokenLinks(Duration passed) {
+  std::set<WorkerId> awaited;
+  for (const Source& source : sources_) {
+    if (source.awaits_answer) awaited.emplace(source.peer.id());
+  }
+  task_->status.clear_cut_off_from();
+  for (const WorkerId source : awaited) {
+    const Duration waited = unanswered_for_[source] += passed;
+    if (pulls_done_ > 0 &&
+        waited >
+            task_->state.slack +
+                std::max<Duration>(kDeadAfter, kUsualPullsInAStall * pull_time_ / pulls_done_)) {
+      task_->status.add_cut_off_from(source);
+    }
+  }
+}
+
+void Puller::NoteAnswer(Source& source) {
+  source.awaits_answer = false;
+  unanswered_for_.erase(WorkerId(source.peer.id()));
 }
 
 Task<> Puller::PullFrom(Source& source) {
   const Result<> received = co_await Try(Receive(source));
   source.failed = !received.ok();
+  if (!received.Is(ErrorKind::kUnavailable)) NoteAnswer(source);
   source.lacks_runs = received.Is(ErrorKind::kNotFound) || received.Is(ErrorKind::kCorrupt);
   if (received.ok()) {
     moved_ = host_->Now();
@@ -347,12 +381,20 @@ Task<> Puller::Receive(Source& source) {
   request.set_job(task_->state.job.id());
   SetRange(request, range_);
   for (const SlotRange run : source.asking) SetRange(*request.add_runs(), run);
+  source.awaits_answer = source.peer.id() != task_->worker.id;
   RpcClient::Call call =
       co_await task_->worker.rpc.Open(source.peer, kPullPatience + task_->state.slack);
   co_await call->Send(request);
   pb::PullReply reply;
   co_await call->Receive(reply);
   source.answering = true;
+  NoteAnswer(source);
+  source.share_arrived = [&, before = call->wire_bytes_received()] {
+    const uint64_t arrived = std::min(call->wire_bytes_received() - before, reply.bytes());
+    return static_cast<double>(arrived) / static_cast<double>(reply.bytes() + 1);
+  };
+  const auto end = [](Source* ended) { ended->share_arrived = nullptr; };
+  const std::unique_ptr<Source, decltype(end)> arrives(&source, end);
   co_await intake_->Receive(call.channel(), reply.bytes());
   call.Finish();
 }

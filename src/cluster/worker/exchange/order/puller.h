@@ -5,7 +5,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <list>
+#include <map>
 #include <vector>
 
 #include "cluster/worker/exchange/order/intake.h"
@@ -40,10 +42,12 @@ class Puller {
     std::vector<SlotRange> asking;  // Those of the latest pull.
     Instant asked;
     Instant retry_at;
+    bool awaits_answer = false;  // From another worker. A call that fails is none.
     bool answering = false;
     bool asked_again = false;
     bool failed = false;
     bool lacks_runs = false;
+    std::function<double()> share_arrived;  // While its data comes.
     TaskGroup pull;
 
     [[nodiscard]] bool busy() const { return pull.running() > 0; }
@@ -61,9 +65,11 @@ class Puller {
   [[nodiscard]] size_t Width() const;
   void StartPulls();
   void Report();
+  void ReportBrokenLinks(Duration passed);
   void Ask(Source& source);
   [[nodiscard]] bool IsLate(const Source& source, Instant now) const;
   [[nodiscard]] bool HasStalled(const Source& source, Instant now) const;
+  void NoteAnswer(Source& source);
   Task<> PullFrom(Source& source);
   Task<bool> CopyOwn(Source& source);
   Task<> Receive(Source& source);
@@ -86,6 +92,7 @@ class Puller {
   size_t runs_at_once_ = SIZE_MAX;  // In one pull.
   size_t asked_again_ = 0;
   Instant reported_;
+  std::map<WorkerId, Duration> unanswered_for_;  // Also in pulls that have been given up.
 
   std::list<Source> sources_;  // The lots that have been taken from the queue.
 };

@@ -1,0 +1,38 @@
+#include "cluster/coordinator/driver/broken_links.h"
+
+#include <algorithm>
+#include <ranges>
+#include <tuple>
+
+namespace eshuf {
+
+void BrokenLinks::Forget(WorkerId worker) {
+  std::erase_if(noted_, [worker](const auto& noted) {
+    const auto [puller, source] = noted.first;
+    return puller == worker || source == worker;
+  });
+}
+
+const std::set<WorkerId>& BrokenLinks::ToAvoid(Instant now) {
+  std::erase_if(noted_, [now](const auto& link) { return now - link.second > kMemory; });
+  const std::set<WorkerId> before = std::exchange(avoided_, {});
+  std::map<WorkerId, std::set<WorkerId>> other_ends;
+  std::set<WorkerId> sources;
+  for (const auto [puller, source] : noted_ | std::views::keys) {
+    other_ends[puller].insert(source);
+    other_ends[source].insert(puller);
+    sources.insert(source);
+  }
+  while (!other_ends.empty()) {
+    const auto worst = std::ranges::max_element(other_ends, {}, [&](const auto& end) {
+      return std::tuple(end.second.size(), before.contains(end.first), sources.contains(end.first));
+    });
+    if (worst->second.empty()) break;
+    avoided_.insert(worst->first);
+    for (const WorkerId other : worst->second) other_ends.at(other).erase(worst->first);
+    other_ends.erase(worst);
+  }
+  return avoided_;
+}
+
+}  // namespace eshuf
