@@ -168,18 +168,21 @@ Crew::Verdicts Lateness::Verdicts() {
   const Instant now = fleet_.host.Now();
   std::erase_if(stuck_since_,
                 [this](const auto& one) { return !fleet_.roster.Find(one.first)->stuck(); });
+  for (const auto [worker, since] : stuck_since_) Observation(worker);
   const Duration patience = Patience();
   const Duration waited = std::min(fleet_.host.Now() - judged_, kStatusWait);
   Crew::Verdicts late;
   for (auto& [worker, observed] : std::exchange(observed_, {})) {
     observed.patience = patience;
     // Slowness all over does not explain a disk that goes on hanging after most have recovered.
-    if (fleet_.roster.Find(worker)->stuck() &&
-        now - stuck_since_.try_emplace(worker, now).first->second > kStuckPatience) {
-      observed.patience -= crew_->slack() - fleet_.roster.slack();
-    }
+    const bool hangs = fleet_.roster.Find(worker)->stuck() &&
+                       now - stuck_since_.try_emplace(worker, now).first->second > kStuckPatience;
+    if (hangs) observed.patience -= crew_->slack() - fleet_.roster.slack();
     const Late with = ConditionOf(*fleet_.roster.Find(worker), observed).late;
     if (with != Late::kNothing) late[worker] = with;
+    // Nor does the usual lap, in which a hang of all may still count.
+    if (hangs && waves_ > 0 && crew_->LateFor(worker) > kStuckPatience)
+      Raise(late, worker, Late::kWaves);
     if (!observed.result_is_late()) continue;
     charges_[worker] = Seconds(waited) / Seconds(std::max(observed.for_result->usual, kLateMargin));
   }
