@@ -10,4 +10,6 @@
 within the file looks at the header once it meets such an end. Only files that were refused are read differently, so no seed's order changes. For that reason the first EOS stays
 a record by itself. The two parts of a document that spans files are not joined: files may be given in any order or in different parts, and llm.c's own loader does not join them.
 
+A tester found that recipes, which dropped every file's remainder if any load did, now had to say for which files they do not.
+
 **Test.** `tests/tokens/test_llmc.py`. The earlier open test asked this of `:drop-remainder`, whose records must stay as released.

@@ -7,7 +7,10 @@
 **Cause.** A field's meaning left out the zone, and the shards' schema knew no views.
 
 **Fix.** A field has its zone beside its meaning, and two zones do not join. A longer meaning was the first idea, but stored datasets and recipes hold meanings, and would have stopped
-fitting their own files. An empty zone goes with any other, so a dataset of 0.4.0 joins as before, and so do files under `:unchecked` or a recipe. The schema keeps both kinds of view.
+fitting their own files. An empty zone goes with any other, so a dataset of 0.4.0 joins as before, and so do files under `:unchecked` or a recipe. A tester then showed that `:unchecked` must keep the first zone, and that recipes need the zones too.
+
+Keeping list views was built, and taken back. It changed the header that an unchanged file gives, so a load of 0.4.0 could no longer be repeated or repaired, and `load_dataset` could not
+read the shards. That was worse than a list with the same values, which the manual now states.
 
 **Test.** `tests/parquet/test_parquet_rewritten.py`.
 

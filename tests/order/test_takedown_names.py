@@ -57,6 +57,7 @@ def test_a_changed_source_keeps_its_takedown(cluster, name, tmp_path, rests, suf
     (data / "0.txt").write_text(lines("web", 101))
     if rests == "and is removed":
         cluster.run("dataset", "rm", web)
+        cluster.run("dataset", "add", web, "-", input=b"The name is used again.\n")
     out = tmp_path / "out"
     result = cluster.attempt(
         "shuffle", data, tmp_path / "code.txt", "--seed", 1, "--epoch", 2, "--after", job, "-o", out
@@ -111,3 +112,32 @@ def test_a_run_goes_on_after_a_folder_whose_source_rests(cluster, name, tmp_path
         cwd=tmp_path,
     )
     assert len((tmp_path / "e3/shard-00000.txt").read_text().splitlines()) == 40_000 - count
+
+
+def write_both(folder, names, count):
+    for each in names:
+        (folder / f"{each}.txt").write_text(lines(each, count))
+
+
+def test_after_a_folder_an_unknown_name_cannot_borrow_a_named_list(eshuf, tmp_path):
+    write_both(tmp_path, ["en", "de"], 20_000)
+    for file, source in ("first", "en.txt"), ("second", "./de.txt"):
+        (tmp_path / file).write_text("".join(f"{source}:{i}\n" for i in range(10_001)))
+    command = "shuffle", "en.txt", "de.txt", "--seed=1", "--exclude=first"
+    eshuf.run(*command, "-o", "e0", cwd=tmp_path)
+    more = "--exclude=second", "--epoch=1", "--after=e0", "-o", "e1"
+    assert "none of the sources" in eshuf.fail(*command, *more, cwd=tmp_path)
+
+
+@pytest.mark.parametrize("alone", [False, True])
+def test_beside_a_recipe_an_unknown_name_cannot_borrow_a_list(cluster, name, tmp_path, alone):
+    write_both(tmp_path, names := [f"{name}-en", f"{name}-de"], 100)
+    for each in names:
+        cluster.run("dataset", "add", each, tmp_path / f"{each}.txt")
+    (listed := tmp_path / "list").write_text(first := f"{names[0]}:3\n")
+    job = cluster.shuffle(*names, "--seed=1", "--exclude", listed)
+    (tmp_path / "recipe").write_bytes(cluster.run("recipe", job))
+    listed.write_text(f"{'' if alone else first}{tmp_path}/{names[1]}.txt:3\n")
+    for command in ["shuffle", "-o", "out"], ["submit"]:
+        said = cluster.fail(*command, "--recipe=recipe", "--exclude=list", cwd=tmp_path)
+        assert "the recipe excludes other records" in said

@@ -9,7 +9,7 @@ from tables import needs_arrow, pa, read, shuffled, write
 pytestmark = needs_arrow
 
 
-@pytest.mark.parametrize("codec", ["snappy", "zstd", "lz4"])
+@pytest.mark.parametrize("codec", ["snappy", "zstd"])
 @pytest.mark.parametrize("kind", ["embeddings", "pictures"])
 def test_an_unwritten_piece_of_a_page_is_refused(cluster, name, tmp_path, kind, codec):
     """The pictures' row group is too large to be read at once."""
@@ -38,4 +38,16 @@ def test_zeros_within_sound_values_are_no_hole(shuffle, tmp_path, codec, version
     ]
     table = pa.table({"picture": values, "zero": [0.0] * len(values)})
     options = {"compression": codec, "data_page_version": version, "write_batch_size": 1}
+    assert read(shuffle(write(tmp_path / "a.parquet", table, **options))) == shuffled(table)
+
+
+@pytest.mark.parametrize("codec", ["snappy", "zstd", "lz4", "gzip"])
+def test_a_page_that_hardly_shrinks_is_no_hole(shuffle, tmp_path, codec):
+    draw = random.Random(0)
+    table = pa.table(
+        {"clip": [draw.randbytes(100_000) + bytes(9000 * (n == 50)) for n in range(100)]}
+    )
+    options = {"compression": codec, "data_page_version": "2.0", "use_dictionary": False}
+    if codec == "gzip":
+        options["compression_level"] = 0
     assert read(shuffle(write(tmp_path / "a.parquet", table, **options))) == shuffled(table)

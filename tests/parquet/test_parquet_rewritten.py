@@ -55,10 +55,11 @@ def test_utc_has_many_names(shuffle, tmp_path):
     assert len(read(shuffle(tmp_path / "in"))) == 4
 
 
-def test_a_job_joins_no_datasets_of_different_zones(cluster, name, tmp_path):
+@pytest.mark.parametrize("flags", [[], ["--format=parquet:unchecked"]])
+def test_a_job_joins_no_datasets_of_different_zones(cluster, name, tmp_path, flags):
     for number, zone in enumerate(["Asia/Tokyo", "UTC"]):
         source = write(tmp_path / f"{number}.parquet", times(zone))
-        cluster.run("dataset", "add", f"{name}-{number}", source)
+        cluster.run("dataset", "add", f"{name}-{number}", source, *flags)
     assert "column `at` has the time zone" in cluster.fail("submit", f"{name}-*", "--seed=1")
 
 
@@ -70,13 +71,15 @@ def test_a_recipe_joins_the_zones_that_its_epoch_joined(cluster, name, tmp_path)
     recipe.write_bytes(cluster.attempt("recipe", cluster.shuffle(name, "--seed=1")).stdout)
     cluster.run("shuffle", "--recipe", recipe, tmp_path / "in", "-o", tmp_path / "out")
     assert len(read(shards_in(tmp_path / "out"))) == 2
+    write(tmp_path / "in/0.parquet", times("UTC"))
+    assert "time zone" in cluster.fail("shuffle", "--recipe", recipe, "-o", tmp_path / "other")
 
 
 @pytest.mark.parametrize("view", ["list_view", "large_list_view"])
-def test_a_list_view_keeps_its_type(shuffle, tmp_path, view):
+def test_a_list_view_becomes_a_list_as_in_earlier_releases(shuffle, tmp_path, view):
     source = write(tmp_path / "a.parquet", {"x": pa.array([[1]], getattr(pa, view)(pa.int32()))})
     (shard,) = shuffle(source)
-    assert pq.read_table(shard) == pq.read_table(source)
+    assert pq.read_table(shard) == pa.table({"x": pa.array([[1]], pa.list_(pa.int32()))})
 
 
 def test_a_recipe_refuses_categories_in_another_order(cluster, name, tmp_path):

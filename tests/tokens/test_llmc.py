@@ -60,3 +60,17 @@ def test_no_other_file_is_given_an_end(route, kind, count):
     if kind == "cut short":
         content, cause = content[:-2], "announces"
     assert cause in route.refusal({"a.bin": content}, f"--format=tokens:{dtype}:{eos}")
+
+
+@pytest.mark.parametrize("in_parts", [False, True])
+@pytest.mark.parametrize("old", [":drop-remainder", ""])
+def test_a_recipe_reads_each_file_as_its_load_did(cluster, name, tmp_path, old, in_parts):
+    for n, option in enumerate([old, ""]):
+        tokens = np.array([EOS, 1100 + n, 1200, EOS, 2100, 2200 + n], "<u2")
+        (path := tmp_path / f"{n}.bin").write_bytes(llmc(tokens.tobytes()))
+        where = [name, path, "--part", f"{n}/2"] if in_parts else [f"{name}-{n}", path]
+        cluster.run("dataset", "add", *where, "--format", FORMAT + option)
+    (tmp_path / "recipe").write_bytes(
+        cluster.run("recipe", cluster.shuffle(f"{name}*", "--seed=1"))
+    )
+    cluster.run("shuffle", "--recipe=recipe", "-o", "again", cwd=tmp_path)

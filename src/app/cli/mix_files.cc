@@ -162,10 +162,12 @@ void LookUpFolder(const LocalShuffleOptions& next, const Inputs& inputs,
   TraceFolder(manifest, inputs, earlier);
   if (excluded == nullptr || !HasLongLists(manifest.mix)) return;
   // Those are inherited, also if their sources now rest or have other names.
-  const std::vector<NumberSet> own = ExcludedOf(manifest.mix, earlier.long_lists);
+  std::vector<NumberSet> unnamed = ExcludedOf(manifest.mix, earlier.long_lists);
+  for (int index = 0; index < manifest.mix.sources_size(); ++index) {
+    if (excluded->contains(next.inputs.at(index))) unnamed[index] = {};
+  }
   std::erase_if(*excluded, [&](const auto& given) {
-    return std::ranges::count(next.inputs, given.first) == 0 &&
-           std::ranges::count(own, given.second.packed(), &NumberSet::packed) > 0;
+    return std::ranges::count(next.inputs, given.first) == 0 && TakeEqual(unnamed, given.second);
   });
 }
 
@@ -239,6 +241,7 @@ Json FieldsOf(const MixFiles& files) {
   recipe.files.clear();  // They may be too many for a request.
   recipe.skip_headers.clear();
   recipe.part_starts.clear();
+  recipe.keep_remainders.clear();
   fields["recipe"] = RecipeJson(recipe);
   return fields;
 }

@@ -143,9 +143,9 @@ StoredRange RangeOf(const parquet::RowGroupMetaData& group, std::vector<StoredRa
     }
     const int64_t end = begin + chunk->total_compressed_size();
     range = {.begin = std::min(range.begin, begin), .end = std::max(range.end, end)};
-    // Brotli stores megabytes as they are, if it would gain less than a hundredth.
-    if (chunk->compression() != parquet::Compression::UNCOMPRESSED &&
-        chunk->compression() != parquet::Compression::BROTLI) {
+    // The other codecs may store a whole page as it is.
+    if (chunk->compression() == parquet::Compression::SNAPPY ||
+        chunk->compression() == parquet::Compression::ZSTD) {
       compressed.push_back({.begin = begin, .end = end});
     }
   }

@@ -124,11 +124,6 @@ std::string ZoneOf(const arrow::Field& field) {
   return std::ranges::count(kNamesOfUtc, time->timezone()) > 0 ? "UTC" : time->timezone();
 }
 
-void ForgetZones(pb::ParquetField& field) {
-  field.clear_zone();
-  for (pb::ParquetField& child : *field.mutable_children()) ForgetZones(child);
-}
-
 void Describe(const SchemaField& read, const parquet::SchemaDescriptor& leaves,
               pb::ParquetField& field);
 
@@ -300,9 +295,7 @@ pb::ParquetSchema ReadParquetSchema(const pb::InputFile& file,
                                     std::span<const std::string> columns) {
   ParquetFile opened(file);
   try {
-    pb::ParquetSchema schema = SchemaOf(opened, folder_keys, columns);
-    if (file.accepted()) ForgetZones(*schema.mutable_row());
-    return schema;
+    return SchemaOf(opened, folder_keys, columns);
   } catch (const Error&) {
     throw;
   } catch (const std::exception& error) {

@@ -65,8 +65,6 @@ std::shared_ptr<arrow::DataType> WithParts(const arrow::DataType& type,
   }
   if (type.id() == arrow::Type::STRUCT) return arrow::struct_(parts);
   if (type.id() == arrow::Type::LARGE_LIST) return arrow::large_list(parts.front());
-  if (type.id() == arrow::Type::LIST_VIEW) return arrow::list_view(parts.front());
-  if (type.id() == arrow::Type::LARGE_LIST_VIEW) return arrow::large_list_view(parts.front());
   return arrow::list(parts.front());
 }
 

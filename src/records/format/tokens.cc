@@ -267,7 +267,9 @@ class TokensFormat final : public RecordFormat {
   [[nodiscard]] uint64_t token_bytes() const override { return tokens_.bytes; }
   [[nodiscard]] size_t hole_bytes() const override { return 4 * kKiB; }
   [[nodiscard]] std::unique_ptr<Cutter> MakeCutter(const pb::InputFile& file) const override {
-    return std::make_unique<TokensCutter>(file, tokens_);
+    Tokens tokens = tokens_;
+    tokens.drop_remainder &= !file.keeps_remainder();
+    return std::make_unique<TokensCutter>(file, tokens);
   }
 
  private:

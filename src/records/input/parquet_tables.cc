@@ -240,6 +240,11 @@ void DropRowNumbersUnlessShared(pb::ParquetSchema& one, pb::ParquetSchema& other
   }
 }
 
+void ForgetZones(pb::ParquetField& field) {
+  field.clear_zone();
+  for (pb::ParquetField& child : *field.mutable_children()) ForgetZones(child);
+}
+
 pb::ParquetSchema SchemaOfAll(std::span<const pb::InputFile> files, const Roots& roots,
                               std::span<const std::string> columns, size_t at_once) {
   pb::ParquetSchema joined;
@@ -254,6 +259,7 @@ pb::ParquetSchema SchemaOfAll(std::span<const pb::InputFile> files, const Roots&
         });
     for (size_t i = 0; i < schemas.size(); ++i) {
       if (joined.no_rows()) first = files[i].path();
+      if (files[i].accepted() && !joined.no_rows()) ForgetZones(*schemas[i].mutable_row());
       try {
         DropRowNumbersUnlessShared(joined, schemas[i]);
         JoinSchemas(joined, schemas[i]);

@@ -50,6 +50,7 @@ void ReadAsParts(const Recipe& recipe, Inputs& inputs) {
     const std::vector<std::string>& listed = recipe.files[file.source()];
     const std::string& path = listed[std::min(seen[file.source()]++, listed.size() - 1)];
     if (recipe.skip_headers.contains(path)) file.set_header_rows(pb::InputFile::SKIPPED);
+    file.set_keeps_remainder(recipe.keep_remainders.contains(path));
     if (recipe.part_starts.contains(path) && begun.emplace(file.source(), path).second) {
       part_starts.insert(&file);
     }
@@ -66,6 +67,11 @@ std::string TypesOf(const pb::ParquetField& field) {
   return text;
 }
 
+void AddZones(const pb::ParquetField& field, std::vector<std::string>& zones) {
+  if (!field.zone().empty()) zones.push_back(field.zone());
+  for (const pb::ParquetField& child : field.children()) AddZones(child, zones);
+}
+
 }  // namespace
 
 // The header of Parquet holds files that Arrow has written, and so depends on Arrow's version.
@@ -80,6 +86,7 @@ void NoteFormat(const pb::Format& format, pb::InputFile::HeaderRows header_rows,
   if (IsParquet(format)) {
     const pb::ParquetSchema schema = ParseParquetHeader(std::exchange(header, ""));
     if (!schema.old_rows()) recipe.types = Hex(Sha256(TypesOf(schema.row())));
+    AddZones(schema.row(), recipe.zones);
     std::string categories;
     for (const pb::ParquetField& column : schema.row().children()) {
       if (column.has_categories()) categories += Sha256(column.categories().SerializeAsString());
@@ -107,6 +114,12 @@ void RequireFormat(const pb::Format& format, const Recipe& recipe) {
     throw Error(ErrorKind::kInvalid,
                 "source {} differs from the recipe: a column's categories would get other codes. "
                 "If only their texts matter, take `categories` out of the recipe",
+                first);
+  }
+  if (!recipe.zones.empty() && !found.zones.empty() && found.zones != recipe.zones) {
+    throw Error(ErrorKind::kInvalid,
+                "source {} differs from the recipe: a column has another time zone. If only the "
+                "instants matter, take `zones` out of the recipe",
                 first);
   }
   if (!recipe.types.empty() && found.types != recipe.types) {

@@ -112,6 +112,12 @@ NumberSets ByHash(const NumberSets& sets) {
   return by_hash;
 }
 
+bool TakeEqual(std::span<NumberSet> lists, const NumberSet& set) {
+  const auto equal = std::ranges::find(lists, set.packed(), &NumberSet::packed);
+  if (equal != lists.end()) *equal = {};
+  return equal != lists.end();
+}
+
 bool HasLongLists(const pb::Mixture& mix) {
   return std::ranges::any_of(mix.sources(), IsLong) || std::ranges::any_of(mix.resting(), IsLong);
 }

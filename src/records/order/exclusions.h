@@ -55,6 +55,9 @@ class ExclusionReader {
 
 NumberSets ByHash(const NumberSets& sets);
 
+// Empties one of the lists that equals `set`. False if there is none.
+bool TakeEqual(std::span<NumberSet> lists, const NumberSet& set);
+
 bool HasLongLists(const pb::Mixture& mix);
 
 // For each of the mixture's sources, and then for each resting one. Throws if a list is not among

@@ -9,7 +9,6 @@
 #include <boost/multiprecision/cpp_int.hpp>
 #include <cctype>
 #include <map>
-#include <numeric>
 #include <set>
 #include <string_view>
 
@@ -263,24 +262,49 @@ std::map<uint64_t, NumberSet> ExcludedByFingerprint(const EarlierEpoch& earlier)
   return excluded;
 }
 
-// The recipe's sources that a list's name may mean. An earlier name or a hash may mean any.
+// The recipe's sources that a list's name may mean.
 std::vector<size_t> MeantBy(std::string_view name, std::span<const MixSource> sources,
                             const pb::Mixture& recipe) {
-  const auto last_of = [](std::string_view path) { return path.substr(path.rfind('/') + 1); };
+  const auto is_alike = [&](std::string_view other) {
+    return name.substr(name.rfind('/') + 1) == other.substr(other.rfind('/') + 1);
+  };
+  std::set<uint64_t> renamed;
+  for (const auto& earlier : recipe.earlier_names()) {
+    if (is_alike(earlier.name())) renamed.insert(earlier.fingerprint());
+  }
   std::vector<size_t> named;
   std::vector<size_t> alike;
   for (size_t index = 0; index < sources.size(); ++index) {
-    const std::string& given = sources[index].name;
-    const std::string& recorded = recipe.sources(static_cast<int>(index)).name();
-    if (given == name) named.push_back(index);
-    if (last_of(name) == last_of(given) || last_of(name) == last_of(recorded))
+    const pb::Mixture::Source& recorded = recipe.sources(static_cast<int>(index));
+    if (sources[index].name == name) named.push_back(index);
+    if (is_alike(sources[index].name) || is_alike(recorded.name()) ||
+        renamed.contains(recorded.fingerprint())) {
       alike.push_back(index);
+    }
   }
-  if (!named.empty()) return named;
-  if (!alike.empty()) return alike;
-  std::vector<size_t> all(sources.size() + recipe.resting().size());
-  std::iota(all.begin(), all.end(), 0);
-  return all;
+  return named.empty() ? alike : named;
+}
+
+// An unknown name must stand for a list that no other name does, and that is long or is that of a
+// resting source.
+void RequireListsOf(const pb::Mixture& recipe, const std::vector<NumberSet>& own,
+                    const NumberSets& named, std::span<const MixSource> sources) {
+  const auto refusal = [](const std::string& name) {
+    return Error(ErrorKind::kInvalid, "the recipe excludes other records of {:.200}", name);
+  };
+  std::vector<NumberSet> unnamed = own;
+  if (!HasLongLists(recipe)) std::fill_n(unnamed.begin(), sources.size(), NumberSet());
+  std::vector<std::string> unknown;
+  for (const auto& [name, set] : named) {
+    std::vector<size_t> meant = MeantBy(name, sources, recipe);
+    if (meant.empty()) unknown.push_back(name);
+    const auto differs = [&](size_t index) { return own[index].packed() != set.packed(); };
+    if (std::erase_if(meant, differs) > 0 && meant.empty()) throw refusal(name);
+    for (const size_t index : meant) unnamed[index] = {};
+  }
+  for (const std::string& name : unknown) {
+    if (!TakeEqual(unnamed, named.at(name))) throw refusal(name);
+  }
 }
 
 }  // namespace
@@ -333,11 +357,7 @@ NumberSets AddExclusions(const MixRequest& request, std::span<const MixSource> s
   if (request.recipe) {
     const NumberSets given = ByHash(named);
     const std::vector<NumberSet> excluded = ExcludedOf(request.recipe->mix, given);
-    for (const auto& [name, set] : named) {
-      const auto is_same = [&](size_t index) { return excluded[index].packed() == set.packed(); };
-      if (std::ranges::any_of(MeantBy(name, sources, request.recipe->mix), is_same)) continue;
-      throw Error(ErrorKind::kInvalid, "the recipe excludes other records of {:.200}", name);
-    }
+    RequireListsOf(request.recipe->mix, excluded, named, sources);
     return SetExcluded(excluded, mix);
   }
   std::map<uint64_t, NumberSet> inherited;

@@ -27,10 +27,12 @@ Recipe ParseFields(const Json& json) {
                 .header = json.value("header", ""),
                 .types = json.value("types", ""),
                 .categories = json.value("categories", ""),
+                .zones = json.value("zones", Texts()),
                 .read_as = json.value("read_as", json.at("format")),
                 .columns = json.value("columns", Texts()),
                 .skip_headers = json.value("skip_headers", std::set<std::string>()),
-                .part_starts = json.value("part_starts", std::set<std::string>())};
+                .part_starts = json.value("part_starts", std::set<std::string>()),
+                .keep_remainders = json.value("keep_remainders", std::set<std::string>())};
   MakeJobKey(recipe.seed, recipe.epoch);  // Checks the seed.
   if (json.contains("shards")) recipe.shards = CountAt(json, "shards");
   if (recipe.shards == 0 || recipe.shards > kShardsMax) {
@@ -68,6 +70,8 @@ Json RecipeJson(const Recipe& recipe) {
   if (!recipe.categories.empty()) json["categories"] = recipe.categories;
   if (!recipe.skip_headers.empty()) json["skip_headers"] = recipe.skip_headers;
   if (!recipe.part_starts.empty()) json["part_starts"] = recipe.part_starts;
+  if (!recipe.keep_remainders.empty()) json["keep_remainders"] = recipe.keep_remainders;
+  if (!recipe.zones.empty()) json["zones"] = recipe.zones;
   if (recipe.read_as != recipe.format) json["read_as"] = recipe.read_as;
   if (!recipe.columns.empty()) json["columns"] = recipe.columns;
   for (size_t index = 0; const pb::Mixture::Source& source : recipe.mix.sources()) {

@@ -21,6 +21,7 @@ struct Recipe {
   std::string header;              // Its hash, if the format has one.
   std::string types{};       // Of Parquet: a hash of all that gives a row's bytes their meaning.
   std::string categories{};  // Of Parquet: a hash of the values that each code stands for.
+  std::vector<std::string> zones{};  // Of Parquet's timestamps, as far as they are known.
 
   // The rest only says how to read the sources again.
   std::vector<std::vector<std::string>> files{};  // Of each source.
@@ -28,6 +29,7 @@ struct Recipe {
   std::vector<std::string> columns{};
   std::set<std::string> skip_headers{};  // Files that are read so, though `read_as` keeps headers.
   std::set<std::string> part_starts{};   // With new keys: the first file of each later part.
+  std::set<std::string> keep_remainders{};  // Files that are read so, though `read_as` drops them.
 };
 
 nlohmann::json RecipeJson(const Recipe& recipe);

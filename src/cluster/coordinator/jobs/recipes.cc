@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <ranges>
 #include <vector>
 
 #include "cluster/coordinator/catalog/lists.h"
 #include "cluster/coordinator/core/holdings/search.h"
 #include "cluster/protocol/coding.h"
 #include "cluster/protocol/digests.h"
+#include "records/format/tokens.h"
 #include "records/input/input.h"
 #include "records/input/recipe_inputs.h"
 #include "records/order/mixture.h"
@@ -36,8 +38,33 @@ Task<Recipe> OutlineOf(CoordinatorContext& coordinator, const pb::JobRecord& job
   co_return recipe;
 }
 
+// Whether remainders were dropped, from each of these records of a dataset on.
+using DropsByRecord = std::map<uint64_t, bool, std::greater<>>;
+
+Task<DropsByRecord> DropsOf(CoordinatorContext& coordinator, const StoredDataset& dataset,
+                            const pb::Dataset& document) {
+  DropsByRecord drops{{0, document.format().drop_remainder()}};
+  if (dataset->parts() > 1) {
+    const auto parts = co_await coordinator.catalog.datasets.Parts(OwnerId(dataset->id()));
+    for (uint64_t first = 0; const pb::PartRecord& part : parts) {
+      // The option of a part without records counts too, though for no record.
+      const bool drop = part.contents().format().drop_remainder();
+      if (drop || part.contents().records() > 0)
+        drops[part.contents().records() > 0 ? first : UINT64_MAX] = drop;
+      first += part.contents().records();
+    }
+  }
+  for (uint64_t first = 0; const pb::DatasetFile& file : document.files()) {
+    if (file.has_read_as()) drops[first] = file.read_as().drop_remainder();
+    first += file.records();
+  }
+  co_return drops;
+}
+
 // Returns the highest of the ways in which their header rows were read.
-pb::InputFile::HeaderRows AddFiles(const pb::Dataset& dataset, Recipe& recipe) {
+pb::InputFile::HeaderRows AddFiles(const pb::Dataset& dataset, Recipe& recipe,
+                                   const DropsByRecord& drops = {{0, true}}) {
+  uint64_t records = 0;
   pb::InputFile::HeaderRows header_rows = pb::InputFile::UNSTATED;
   std::vector<std::string>& paths = recipe.files.emplace_back();
   pb::InputFile::HeaderRows of_part = pb::InputFile::UNSTATED;
@@ -54,6 +81,8 @@ pb::InputFile::HeaderRows AddFiles(const pb::Dataset& dataset, Recipe& recipe) {
       of_part = file.header_rows();
     }
     if (of_part == pb::InputFile::SKIPPED) recipe.skip_headers.insert(paths.back());
+    if (!drops.lower_bound(records)->second) recipe.keep_remainders.insert(paths.back());
+    records += file.records();
     header_rows = std::max(header_rows, of_part);
     paths.insert(paths.end(), file.empty_after().begin(), file.empty_after().end());
   }
@@ -83,19 +112,12 @@ Task<Recipe> RecipeOf(CoordinatorContext& coordinator, const pb::JobRecord& job)
     const auto document = co_await OrUnavailable(FindDocument(coordinator, dataset));
     const pb::Format& own = document->rest().format();
     format = recipe.files.empty() ? own : JoinFormats(format, own);
-    drops_remainder |= own.drop_remainder();
-    if (dataset->parts() > 1) {
-      const auto parts = co_await coordinator.catalog.datasets.Parts(OwnerId(dataset->id()));
-      for (const pb::PartRecord& part : parts) {
-        drops_remainder |= part.contents().format().drop_remainder();
-      }
-    }
-    for (const pb::DatasetFile& file : document->rest().files()) {
-      drops_remainder |= file.read_as().drop_remainder();
-    }
-    header_rows = std::max(header_rows, AddFiles(document->rest(), recipe));
+    const DropsByRecord drops = co_await DropsOf(coordinator, dataset, document->rest());
+    drops_remainder |= std::ranges::count(std::views::values(drops), true) > 0;
+    header_rows = std::max(header_rows, AddFiles(document->rest(), recipe, drops));
   }
   if (header_rows != pb::InputFile::KEPT) recipe.skip_headers.clear();
+  if (!drops_remainder || TokenBytesOf(format) == 0) recipe.keep_remainders.clear();
   format.set_drop_remainder(drops_remainder);
   NoteFormat(format, header_rows, recipe);
   co_return recipe;
@@ -103,19 +125,24 @@ Task<Recipe> RecipeOf(CoordinatorContext& coordinator, const pb::JobRecord& job)
 
 Task<FilesByName> RestingFiles(CoordinatorContext& coordinator, const Principal& caller,
                                const pb::Mixture& mix) {
-  FilesByName files;
+  std::map<uint64_t, std::string> names;  // By fingerprint.
   for (const auto& earlier : mix.earlier_names()) {
     const auto fingerprint = &pb::Mixture::Source::fingerprint;
-    if (std::ranges::count(mix.resting(), earlier.fingerprint(), fingerprint) == 0) continue;
-    Result<StoredDataset> dataset =
-        co_await Try(coordinator.catalog.datasets.Find(caller, earlier.name()));
-    if (dataset.Is(ErrorKind::kNotFound) || dataset.value()->state() != pb::DatasetRecord::READY) {
-      continue;
+    if (std::ranges::count(mix.resting(), earlier.fingerprint(), fingerprint) > 0) {
+      names[earlier.fingerprint()] = earlier.name();
     }
-    const auto document = co_await OrUnavailable(FindDocument(coordinator, dataset.value()));
+  }
+  FilesByName files;
+  if (names.empty()) co_return files;
+  MetaStore& meta = coordinator.catalog.meta;
+  const auto datasets = co_await ListRecords<pb::DatasetRecord>(meta, keys::Of(keys::kDatasets));
+  for (const StoredDataset& dataset : datasets) {
+    const auto name = names.find(dataset->contents().fingerprint());
+    if (name == names.end() || !caller.Sees(dataset.record)) continue;
+    const auto document = co_await OrUnavailable(FindDocument(coordinator, dataset));
     Recipe alone;
     AddFiles(document->rest(), alone);
-    files[earlier.name()] = std::move(alone.files.front());
+    std::ranges::move(alone.files.front(), std::back_inserter(files[name->second]));
   }
   co_return files;
 }

@@ -18,7 +18,7 @@ Task<uint64_t> FingerprintOf(CoordinatorContext& coordinator, const StoredDatase
 // Throws kConflict if the job failed or was cancelled.
 Task<Recipe> RecipeOf(CoordinatorContext& coordinator, const pb::JobRecord& job);
 
-// The files of those datasets that now have a name of one of the mixture's resting sources.
+// Of those resting sources that have a name, and whose datasets are still kept.
 using FilesByName = std::map<std::string, std::vector<std::string>>;
 Task<FilesByName> RestingFiles(CoordinatorContext& coordinator, const Principal& caller,
                                const pb::Mixture& mix);
