@@ -15,7 +15,10 @@ files has another 16th.
 
 **Cost.** Long footers are read once more.
 
-**What remains.** More than about 5,000 files still need more than 32 MB. The refusal says how much. Listing, the checks for doubles and splits,
+**Then.** Plain files are never given a buffer for a record that is larger than the largest of them, but their list could not use that room. Now it can.
+32 MB takes 11,000 small files in 24 MB, and 5,600 small tars in 22. Files of over 4 MB, and compressed ones, gain nothing.
+
+**What remains.** More than about 11,000 files still need more than 32 MB. The refusal says how much. Listing, the checks for doubles and splits,
 and the planning of units all hold the whole list, so a smaller charge for each file would only move the limit. To end it, all of them would
 have to work from a list on disk, which was not tried. The list takes under 2 kB of `--memory` a file.
-`test_the_least_memory_takes_thousands_of_files` is expected to fail with 8,000.
+`test_the_least_memory_takes_thousands_of_files` is expected to fail with 16,000.

@@ -47,13 +47,26 @@ Layout Share(uint64_t bytes, uint64_t threads_max, uint64_t thread_bytes_min, ui
           .thread_bytes = std::min((bytes / threads) - extra, kThreadBytesMax) / 64 * 64};
 }
 
+uint64_t AllFileListsBytes(const Budget::Request& request) {
+  return (request.with_keys ? 2 : 1) * FileListBytes(request.files, request.path_bytes);
+}
+
 // What is kept of the files and shards. The last footer stays while the next is read.
 uint64_t ListBytes(const Budget::Request& request) {
   const uint64_t footers = std::min<uint64_t>(request.files, 2);
-  const uint64_t lists = request.with_keys ? 2 : 1;
-  return (lists * FileListBytes(request.files, request.path_bytes)) +
-         (request.shards * kBytesPerShard) + (footers * request.footer_bytes) +
-         request.exclusion_bytes;
+  return AllFileListsBytes(request) + (request.shards * kBytesPerShard) +
+         (footers * request.footer_bytes) + request.exclusion_bytes;
+}
+
+// While the manifests of earlier outputs are read, before any work has its memory.
+uint64_t BytesWithManifests(const Budget::Request& request) {
+  return kProgramBytes + (request.with_arrow ? kArrowBytes : 0) +
+         FileListBytes(request.files, request.path_bytes) + request.manifest_bytes;
+}
+
+// A record may gain a few bytes as it is read, such as a last LF.
+uint64_t RecordBytesMaxIn(const Budget::PlainInput& plain, uint64_t memory_bytes) {
+  return std::min(RecordBytesMax(memory_bytes), plain.file_bytes_max + kBatchBytes);
 }
 
 ReadLimits LargeLimits(const Budget::Request& request) {
@@ -62,9 +75,7 @@ ReadLimits LargeLimits(const Budget::Request& request) {
                     .record_bytes_max = RecordBytesMax(request.memory_bytes),
                     .memory_bytes = request.memory_bytes};
   if (request.plain) {
-    // A record may gain a few bytes as it is read, such as a last LF.
-    limits.record_bytes_max =
-        std::min(limits.record_bytes_max, request.plain->file_bytes_max + kBatchBytes);
+    limits.record_bytes_max = RecordBytesMaxIn(*request.plain, request.memory_bytes);
   } else {
     limits.decoder_bytes_max = request.memory_bytes / 4;
   }
@@ -94,11 +105,15 @@ void RequireEnoughMemory(const Budget::Request& request) {
   const uint64_t least = request.with_arrow
                              ? std::max(kArrowMemoryMin, RoundUp(fixed * 19 / 10, 10'000'000))
                              : kWorkerMemoryMin;
-  // Plain files need no decoder, which leaves their list as much again.
-  const uint64_t room =
-      (least / 16) +
-      (request.plain ? std::min(FileListBytes(request.files, request.path_bytes), least / 16) : 0);
-  const uint64_t more = 2 * (std::max(ListBytes(request), room) - room);
+  uint64_t room = least / 16;
+  if (request.plain) {
+    // They need no decoder, which leaves their list as much again. Small ones have small records.
+    const uint64_t first = std::min(FileListBytes(request.files, request.path_bytes), least / 16);
+    const uint64_t unused = RecordBytesMax(least) - RecordBytesMaxIn(*request.plain, least);
+    room += std::min(AllFileListsBytes(request), first + unused);
+  }
+  const uint64_t more = std::max(2 * (std::max(ListBytes(request), room) - room),
+                                 std::max(BytesWithManifests(request), least) - least);
   if (request.memory_bytes >= least + more) return;
   throw Error(ErrorKind::kInvalid, "--memory must be at least {}, not {}{}",
               FormatSize(RoundUp(least + more, 1'000'000)), FormatSize(request.memory_bytes),
@@ -108,6 +123,10 @@ void RequireEnoughMemory(const Budget::Request& request) {
 // More than any run is allowed, since some files may yet be left out.
 uint64_t ListingBytesMax(uint64_t memory_bytes) {
   return (std::max(memory_bytes, kWorkerMemoryMin) - kProgramBytes) / 2;
+}
+
+void RequireRoomForManifests(const Budget::Request& request) {
+  if (BytesWithManifests(request) > request.memory_bytes) RequireEnoughMemory(request);
 }
 
 size_t FootersAtOnce(const Budget::Request& request) {

@@ -38,6 +38,7 @@ class Budget {
     uint64_t shards = 0;        // If they were asked for. By default there are few.
     uint64_t footer_bytes = 0;  // The most that a Parquet footer takes, once it is parsed.
     uint64_t exclusion_bytes = 0;
+    uint64_t manifest_bytes = 0;  // What those of earlier outputs take, while they are parsed.
     std::optional<PlainInput> plain;
     uint64_t compressor_bytes = 0;  // For each thread that writes.
     bool with_arrow = false;
@@ -79,6 +80,7 @@ void RequireEnoughMemory(const Budget::Request& request);
 
 // For ListingOptions. A longer list is too long for RequireEnoughMemory too.
 uint64_t ListingBytesMax(uint64_t memory_bytes);
+void RequireRoomForManifests(const Budget::Request& request);
 size_t FootersAtOnce(const Budget::Request& request);
 
 // The memory that ordering takes if all the records are read from a disk.

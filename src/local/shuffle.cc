@@ -19,6 +19,7 @@
 #include "records/format/text/csv_header.h"
 #include "records/input/input.h"
 #include "records/input/key_ledger.h"
+#include "records/input/own_output.h"
 #include "records/input/parquet_library.h"
 #include "records/input/recipe_inputs.h"
 #include "records/order/job_key.h"
@@ -117,9 +118,16 @@ ListedInputs ListWithinMemory(const LocalShuffleOptions& options, bool as_source
     request.footer_bytes = LargestFooter(files, request.memory_bytes / 64);
     return FootersAtOnce(request);
   };
-  Inputs inputs = List(options, as_sources,
-                       {SetsAllowed(options), options.columns,
-                        ListingBytesMax(request.memory_bytes), refuse, footers_at_once});
+  const auto admit_manifests = [&](std::span<const pb::InputFile> files, uint64_t bytes) {
+    if (files.size() != request.files) count(files.size(), PathBytes(files));
+    request.manifest_bytes = std::max(request.manifest_bytes, bytes);
+    RequireRoomForManifests(request);
+  };
+  Inputs inputs =
+      List(options, as_sources,
+           {SetsAllowed(options), options.columns, ListingBytesMax(request.memory_bytes), refuse,
+            footers_at_once, admit_manifests});
+  if (options.mix.after) admit_manifests(inputs.files, BytesToReadManifest(options.mix.after->job));
   options.on_listed(inputs);
   request.exclusion_bytes = ExclusionBytes(options.mix);
   const size_t indexes = std::ranges::count_if(inputs.files, &pb::InputFile::has_index);

@@ -1,5 +1,6 @@
 """No worker's peak RSS passes its --memory, whatever the records are like."""
 
+import json
 import re
 import resource
 import shutil
@@ -150,7 +151,7 @@ def test_clients_and_coordinators_need_no_memory_for_each_record(start_cluster, 
 
 @pytest.mark.parametrize("many", ["files", "shards"])
 def test_shuffle_counts_its_lists_against_its_memory(eshuf, tmp_path, many):
-    records = [b"%d\n" % n for n in range(6000)]
+    records = [b"%d\n" % n for n in range(14_000 if many == "files" else 6000)]
     for first in range(len(records)) if many == "files" else [0]:
         part = records[first : first + 1] if many == "files" else records
         write_records(tmp_path / "in" / f"{first:05}.txt", part)
@@ -164,7 +165,12 @@ def test_shuffle_counts_its_lists_against_its_memory(eshuf, tmp_path, many):
 
 @pytest.mark.parametrize(
     "files",
-    [3300, pytest.param(8000, marks=pytest.mark.xfail(strict=True, reason="their list is held"))],
+    [
+        3300,
+        8000,
+        11_000,
+        pytest.param(16_000, marks=pytest.mark.xfail(strict=True, reason="their list is held")),
+    ],
 )
 def test_the_least_memory_takes_thousands_of_files(eshuf, tmp_path, monkeypatch, files):
     records = [b"%d\n" % n for n in range(files)]
@@ -208,6 +214,30 @@ def test_a_folder_of_very_many_files_is_listed_within_the_memory(eshuf, tmp_path
     assert int(re.search(r"at least (\d+).*so many files", said)[1]) > 150
     assert 1024 * int(peak.read_text()) <= 32e6
     assert peak_rss_bytes(eshuf, tmp_path, "shuffle", tmp_path / "in/??000-*", *flags) <= 32e6
+
+
+@pytest.mark.parametrize("follows", [False, True])
+def test_shuffle_counts_the_manifest_of_an_earlier_output(eshuf, tmp_path, follows):
+    """At most one of its shards is read. The others are links, which are quick to make."""
+    earlier = tmp_path / "earlier"
+    eshuf.run(
+        "shuffle", write_records(tmp_path / "a.txt", [b"a\n"] * 40_000), "-o", earlier, "--seed=1"
+    )
+    manifest = json.loads((earlier / "manifest.json").read_text())
+    [first] = manifest["shards"]
+    (earlier / first["name"]).write_bytes(b"a\n")
+    first.update(records=1, bytes=2, crc32=format(zlib.crc32(b"a\n"), "08x"))
+    for number in range(1, 40_000):
+        manifest["shards"].append(first | {"name": f"shard-{number:05}.txt"})
+        (earlier / manifest["shards"][-1]["name"]).hardlink_to(earlier / first["name"])
+    (earlier / "manifest.json").write_text(json.dumps(manifest))
+    inputs = [tmp_path / "a.txt", "--after", earlier] if follows else [earlier / first["name"]]
+    command = ["shuffle", *inputs, "-o", tmp_path / "out", "--seed=1", "--epoch=1"]
+    peak = tmp_path / "used"
+    said = eshuf.fail(*command, "--memory=32MB", under=["time", "-qf%M", "-o", peak])
+    assert 1024 * int(peak.read_text()) <= 32e6
+    megabytes = int(re.search(r"--memory must be at least (\d+)", said)[1])
+    assert peak_rss_bytes(eshuf, tmp_path, *command, f"--memory={megabytes}MB") <= megabytes * 1e6
 
 
 def test_a_pipe_may_be_larger_than_the_least_memory(eshuf, tmp_path):

@@ -201,7 +201,8 @@ Inputs ListSources(std::span<const std::string> paths, std::string_view format_n
   const std::string named = PairTokenFiles(format_name, inputs);
   format_name = named;
   CheckStreamsDiffer(inputs.files);
-  const std::vector<std::string> written = ShardFormats(inputs.files);
+  const std::vector<std::string> written = ShardFormats(
+      inputs.files, [&](uint64_t bytes) { options.admit_manifests(inputs.files, bytes); });
   if (AreParquet(inputs.files, format_name.empty() ? written.front() : format_name)) {
     SettleParquet(paths, format_name, options, inputs);
     return inputs;

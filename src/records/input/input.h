@@ -44,6 +44,9 @@ struct ListingOptions {
   std::function<size_t(std::span<const pb::InputFile>)> footers_at_once = [](auto /*files*/) {
     return SIZE_MAX;
   };
+  // Is told of all files, and of the memory for their manifests, before each is read. It may throw.
+  std::function<void(std::span<const pb::InputFile>, uint64_t bytes)> admit_manifests =
+      [](auto /*files*/, auto /*bytes*/) {};
 };
 
 // Expands folders and globs, and settles the format. `format_name` is --format, or empty.

@@ -14,6 +14,10 @@
 namespace eshuf {
 namespace {
 
+// Of memory, for each byte of a manifest. They are measured, with some slack.
+constexpr uint64_t kBytesWhileParsed = 14;
+constexpr uint64_t kBytesKept = 3;
+
 struct Output {
   std::string format;
   std::map<std::string, ShardEntry> shards;  // By DecodedName.
@@ -34,15 +38,23 @@ Manifest ManifestIn(std::string_view folder) {
   }
 }
 
+std::optional<pb::InputFile> OwnManifestIn(std::string_view folder) {
+  const std::string path = JoinPath(folder, kManifestName);
+  const std::optional<pb::InputFile> manifest = StorageFor(path).Stat(path);
+  return manifest && IsOwnManifest(*manifest) ? manifest : std::nullopt;
+}
+
 // Empty if the folder is no output of eshuf.
-Output OutputIn(std::string_view folder) {
+Output OutputIn(std::string_view folder, const std::function<void(uint64_t)>& admit_size) {
+  const std::optional<pb::InputFile> file = OwnManifestIn(folder);
+  if (file) admit_size(file->size());
   const std::optional<std::set<std::string>> names = NamesIfAllowed(folder);
   const auto has = [&](std::string_view name) { return names->contains(std::string(name)); };
   if (names && !has(kManifestName) && (has(kDraftName) || has(kNotesName))) {
     throw Error(ErrorKind::kInvalid, "{}: this output of eshuf is unfinished: it has no {}",
                 folder.empty() ? "." : folder, kManifestName);
   }
-  if (!HasOwnManifest(folder)) return {};
+  if (!file && !HasOwnManifest(folder)) return {};  // It may have been finished just now.
   const Manifest manifest = ManifestIn(folder);
   Output output{.format = manifest.format};
   for (const ShardEntry& shard : manifest.shards) {
@@ -65,13 +77,20 @@ bool IsOwnManifest(const pb::InputFile& file) {
   return head.find(fmt::format("\"{}\"", kOrderName)) != std::string::npos;
 }
 
-bool HasOwnManifest(std::string_view folder) {
-  const std::string path = JoinPath(folder, kManifestName);
-  const std::optional<pb::InputFile> manifest = StorageFor(path).Stat(path);
-  return manifest && IsOwnManifest(*manifest);
+bool HasOwnManifest(std::string_view folder) { return OwnManifestIn(folder).has_value(); }
+
+uint64_t BytesToReadManifest(std::string_view folder) {
+  const std::optional<pb::InputFile> manifest = OwnManifestIn(folder);
+  return manifest ? kBytesWhileParsed * manifest->size() : 0;
 }
 
-std::vector<std::string> ShardFormats(std::span<const pb::InputFile> files) {
+std::vector<std::string> ShardFormats(std::span<const pb::InputFile> files,
+                                      const std::function<void(uint64_t)>& admit) {
+  uint64_t kept = 0;
+  const auto admit_size = [&](uint64_t size) {
+    admit(kept + (kBytesWhileParsed * size));
+    kept += kBytesKept * size;
+  };
   std::map<std::string_view, Output> outputs;
   std::vector<std::string> formats;
   for (const pb::InputFile& file : files) {
@@ -79,7 +98,7 @@ std::vector<std::string> ShardFormats(std::span<const pb::InputFile> files) {
     const std::string_view name = LastComponent(file.path());
     if (!name.starts_with("shard-")) continue;
     const auto [entry, first] = outputs.try_emplace(FolderOf(file.path()));
-    if (first) entry->second = OutputIn(entry->first);
+    if (first) entry->second = OutputIn(entry->first, admit_size);
     if (entry->second.format.empty()) continue;
     const std::string plain = DecodedName(name);
     const auto listed = entry->second.shards.find(plain);
