@@ -12,8 +12,11 @@ was not made for an old bookmark.
 open, since both kinds of run make the same calls.
 
 **Second fix.** Within the first folder, no guess is needed. The lower of the two numbers is right for both kinds of run: one that counts folders
-gets its first one, and one that counts passes goes through empty ones up to its own. The second folder then shows what the run counts. It also
-shows folders in another order than their numbers, which had been taken for epochs.
+gets its first one, and one that counts passes goes through empty ones up to its own. That holds until the folders show what the run counts: several passes over one mean
+folders, and a number that does not rise means passes. A first draft also concluded passes from a lowered number. An independent tester (a model) numbered passes by the step, and resumed with nothing.
+
+Where both kinds make the same calls, the bookmark errs low, and the wrong folder is then refused. That happens to a run that counts passes and gives each folder two, and to
+one that counts folders from 1 and passes from 0. A bookmark of 0.4.0 whose two numbers were equal no longer goes on counting passes, since a run that counts folders then lost its epoch.
 
 **Cost.** A run over folders from 1 on, whose passes begin at 0 in each, is told 0 in its first pass. It needs the `max(1, bookmark.epoch)` that its first start needs.
 

@@ -30,3 +30,6 @@ any loop whose error never passed through eshuf, such as one from a plain loader
 imports Lightning only after it has made its loader is refused.
 
 **Test.** `test_a_loop_goes_on_after_an_error_with_or_without_fabrics_wrapper` and the two after it.
+
+**Wrong guess.** The first `map` made the loader's iterator at once. An independent tester (a model) loaded a `StatefulDataLoader` after that, and got the whole epoch
+again. It now waits for the first batch, as the generator did. The test is `test_a_loop_under_fabric_begins_at_its_first_batch`.

@@ -33,3 +33,9 @@ race. But such a run has opened both epochs, or is about to. So a thread now rai
 reads. Datasets inside a wrapper are checked in the same way. Ranks that have opened both epochs, and each read another, still make the calls of racing threads.
 
 The tests are `test_threads_that_read_copies_of_different_sizes_are_refused` and those around it.
+
+## A preview of the training epoch
+
+An independent tester (a model) had one rank preview the epoch that all then trained on. The others' loop was compared with the preview, and the next epoch was refused. A rank that has
+finished a loop which another left for the same epoch now counts both. If it has not finished, or has validated in between, the refusal stays: a rank that repeats an epoch of few
+steps makes those calls. The test is `test_a_preview_of_the_training_epoch_differs_from_a_short_epoch_that_is_repeated`.

@@ -19,7 +19,8 @@ workers, a look and the loop around it even are the same object.
 another is refused, and so is its state. The hook at each fork, and the search of the stack for the loader, are gone.
 
 **Wrong guess.** The first draft let a look after a resume at the epoch's end pass. The generated test, which now has these combinations too, showed the epoch
-repeated. So the workers' states also say whether the run takes looks.
+repeated. So the workers' states also say whether the run takes looks. It also let an inner loop of several batches keep the state, as an independent tester
+(a model) found. That save is now refused. Without workers, torchdata keeps such a loop alive, so there the error still comes after the save, at the outer loop's next batch.
 
 **Test.** `tests/trainers/test_other_loaders.py`, `test_a_rank_whose_plain_workers_read_a_short_epoch_again_is_refused` and the one before it.
 

@@ -33,7 +33,7 @@ class Bookmark:
     def __init__(self) -> None:
         self._loader: EpochLoader | None = None
         self._saved: dict[str, Any] | None = None  # Loaded, and no loop has gone on from it yet.
-        # Whether the program takes `epoch` for the number of a pass. One folder does not show that.
+        # Whether the program takes `epoch` for the number of a pass. None until folders show it.
         self._counts_passes: bool | None = None
         self._loops = 0  # Those of the loader when it was given that.
         self._left = weakref.WeakKeyDictionary[Position, object]()  # Where earlier loaders were.
@@ -41,8 +41,8 @@ class Bookmark:
     @property
     def epoch(self) -> int:
         """The number of the epoch to begin with. If the run's folders do not have the numbers that
-        it counts by, it is that which `set_epoch` was given. In its first folder it is the lower of
-        the two, which leaves nothing out whichever the run counts."""
+        it counts by, it is that which `set_epoch` was given. Until they show that, it is the lower
+        of the two, which leaves nothing out whichever the run counts."""
         number = int(self._state()["epoch"])
         if self._state().get("pass") and self not in lacking_epoch:  # Only 0.4.0 had that key.
             lacking_epoch.add(self)
@@ -96,9 +96,8 @@ class Bookmark:
             self._counts_passes = True
         elif latest.first_pass != latest.pass_number:  # Each folder has several passes.
             self._counts_passes = False
-        elif not self._counts_passes:
-            numbers = self.epoch, batches.epoch.number
-            self._counts_passes = numbers != (latest.epoch, latest.epoch + 1)
+        elif batches.epoch.number < latest.epoch:
+            self._counts_passes = True
 
     def state_dict(self) -> dict[str, str]:
         """One text, since torch.distributed.checkpoint loads only the keys that it expects."""

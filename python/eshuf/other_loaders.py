@@ -27,7 +27,7 @@ _AFTER_THE_END = (
 )
 _AFTER_ONE_BATCH = (
     "the last loop took at most one batch from the loaded state, and this one would repeat the "
-    f"epoch: {_OWN_LOADER}"
+    f"epoch: let a resumed loop run to its end, and {_OWN_LOADER}"
 )
 _SAVED_A_LOOK = (
     "the state was saved after a loop of one batch, and a resume from it would skip a batch of "
@@ -109,7 +109,8 @@ class _Loops:
         if last := self.latest:
             others = [each.progress for each in self.open if each.progress is not last]
             has_rival = any(x.given + x.has_resumed() > 1 for x in others)
-            if last.repeats or not last.has_workers or (last.given < 2 and has_rival):
+            trains = last.given > 1 and len(others) < len(self.open)
+            if last.repeats or not last.has_workers or (has_rival and not trains):
                 raise RuntimeError(_TWO_LOOPS)
             last.is_saved = last.given > 0
 

@@ -5,14 +5,28 @@ Fabric has no hook for this, so its wrapper is given another `__iter__` for load
 """
 
 import sys
-from collections.abc import Callable, Iterator
-from functools import partial
+from collections.abc import Callable, Iterable, Iterator
+from functools import cached_property, partial
 from typing import Any
 
 from eshuf.callers import is_called_from
 
 _MODULES = "lightning.fabric.wrappers", "lightning_fabric.wrappers"
 _adapted: set[str] = set()
+
+
+class _Lazy(Iterator[Any]):
+    """Like a generator, it begins at its first `next`, so a state may be loaded until then."""
+
+    def __init__(self, loader: Iterable[Any]) -> None:
+        self._loader = loader
+
+    @cached_property
+    def _loop(self) -> Iterator[Any]:
+        return iter(self._loader)
+
+    def __next__(self) -> Any:  # noqa: ANN401
+        return next(self._loop)
 
 
 def adapt(reads_eshuf: Callable[[Any], bool]) -> None:
@@ -31,7 +45,7 @@ def _replace_iter(module: Any, reads_eshuf: Callable[[Any], bool]) -> None:  # n
         if not reads_eshuf(loader := wrapper._dataloader):
             return original(wrapper)
         move = partial(module.move_data_to_device, device=wrapper.device)
-        return iter(loader) if wrapper.device is None else map(move, loader)
+        return _Lazy(loader) if wrapper.device is None else map(move, _Lazy(loader))
 
     original: Callable[[Any], Iterator[Any]] = module._FabricDataLoader.__iter__
     module._FabricDataLoader.__iter__ = loop

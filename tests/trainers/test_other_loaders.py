@@ -44,6 +44,16 @@ def test_a_look_within_the_loop_of_a_stateful_loaders_workers_leaves_its_state(m
         assert take(second) == left
 
 
+def test_no_state_is_given_after_an_inner_loop_until_its_own_goes_on(make):
+    take(loop := iter(loader := make()), 4)
+    take(loader, 3)
+    with pytest.raises(RuntimeError, match="of another loop"):
+        loader.state_dict()
+    next(loop)
+    (resumed := make()).load_state_dict(loader.state_dict())
+    assert take(resumed) == 5
+
+
 def test_no_state_is_given_while_a_look_is_kept_and_its_loop_has_not_gone_on(make):
     first, second = make(), make()
     take(loop := iter(first), 4)

@@ -210,6 +210,16 @@ def test_only_a_loop_that_was_left_for_a_common_one_may_be_made_alone(
     assert second == [4] if is_sound else "would lose and repeat records" in second
 
 
+@pytest.mark.parametrize("count", [10, 3])
+def test_a_preview_of_the_training_epoch_differs_from_a_short_epoch_that_is_repeated(
+    store, kinds, count
+):
+    common = [(kinds["first"], count), (kinds["next"], count)]
+    own = [(kinds["first"], 3), *(common if count == 10 else common[:1])]
+    second = run(store, "parts_of", loops=[own, common])[1]
+    assert second == [10, 10] if count == 10 else "would lose and repeat records" in second
+
+
 def test_workers_are_checked_under_a_long_tmpdir(store, kinds, tmp_path):
     (long := tmp_path / ("x" * 100)).mkdir()
     arguments = {"folders": [kinds["first"], kinds["next"]], "reader": "forked workers"}

@@ -175,6 +175,13 @@ def test_a_loop_goes_on_after_an_error_with_or_without_fabrics_wrapper(epochs):
         assert loop_after_an_error(each) == order()[SIZE:COUNT]
 
 
+def test_a_loop_under_fabric_begins_at_its_first_batch(epochs, tmp_path):
+    first, second = (Stateful(tmp_path).make(epochs[0]) for _ in range(2))
+    loop = iter(lightning.Fabric(**devices()).setup_dataloaders(second))
+    second.load_state_dict([first.state_dict() for _ in first][1])
+    assert len([*loop]) == 1
+
+
 def test_fabrics_wrapper_moves_each_batch_to_its_device(epochs, monkeypatch):
     monkeypatch.setattr(lightning.Fabric, "device", torch.device("meta"))
     loader = lightning.Fabric(**devices()).setup_dataloaders(loader_of(epochs[0]))
