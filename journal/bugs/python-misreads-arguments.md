@@ -18,3 +18,6 @@ would have changed the order of a resumed run.
 **Second fix,** after another independent tester (a model) tried the first. Accepting arrays as weights let a pandas Series
 pass without its labels, which 0.4.0 had refused. It is refused again. An empty file or generator that has not been read is
 accepted.
+
+**Later,** an independent tester (a model) gave a pandas `DataFrame` as a list of exclusions. It yields its columns' labels, so record 0 was excluded in the place of the
+listed ones. Anything with labels is now refused. The test is `test_a_table_is_not_taken_for_its_labels`.

@@ -72,8 +72,16 @@ def _mask_error(name: str) -> ValueError:
     )
 
 
+def _listed(values: Iterable[int], name: str) -> Iterable[Any]:
+    values = _plain(values)
+    is_text, has_labels = isinstance(values, str | bytes | bytearray), hasattr(values, "keys")
+    if is_text or has_labels or not isinstance(values, Iterable):  # A table would give its labels.
+        raise ValueError(f"{name} must be a list of numbers, not {values!r:.100}")
+    return values
+
+
 def without_mask(values: Iterable[int], name: str) -> list[int]:
-    numbers = list(_plain(values))
+    numbers = list(_listed(values, name))
     if bool in map(type, numbers):
         raise _mask_error(name)
     return numbers
@@ -81,10 +89,7 @@ def without_mask(values: Iterable[int], name: str) -> list[int]:
 
 def record_numbers(values: Iterable[int], name: str) -> list[int]:
     """Refuses a mask, which would pass for the numbers 0 and 1."""
-    values = _plain(values)
-    if isinstance(values, str | bytes | bytearray | Mapping) or not isinstance(values, Iterable):
-        raise ValueError(f"{name} must be a list of numbers, not {values!r:.100}")
-    numbers = [x if type(x) is int else _plain(x) for x in values]
+    numbers = [x if type(x) is int else _plain(x) for x in _listed(values, name)]
     kinds = set(map(type, numbers))
     if bool in kinds or (len(numbers) > 2 and all(x in (0, 1) for x in numbers)):
         raise _mask_error(name)

@@ -158,13 +158,22 @@ class Client:
         return self._submit(fields, None)
 
     def _submit(self, fields: Fields, given: Match | None) -> Job:
-        match = given or (find_match(fields, self._post_job) if has_pattern(fields) else None)
+        match = given or (find_match(fields, self._preview) if has_pattern(fields) else None)
         if given:
             preview = self._post_job(pinned(fields, given) | {"dry_run": True})
             require_same_records(given.get("digests", {}), preview)
         reopen = partial(self._submit_again, fields)
         origin = Origin(fields["datasets"], match, not given, reopen) if match else None
         return Job(self._api, self._post_job(pinned(fields, match))["job"], origin)
+
+    def _preview(self, fields: Fields) -> Fields:
+        """Once the job of `after` is gone, only the pinned request finds its successor."""
+        try:
+            return self._post_job(fields)
+        except NotFoundError:
+            if not fields.get("after"):
+                raise
+        return self._post_job(fields | {"after": None})
 
     def _submit_again(self, fields: Fields, match: Match) -> Epoch:
         return self._submit(fields, match).wait()

@@ -1,7 +1,6 @@
 """The requests of a run in which each epoch has a mixture of its own."""
 
 import contextlib
-import json
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from decimal import Decimal
 from typing import NamedTuple, TypeAlias, TypedDict
@@ -9,7 +8,7 @@ from typing import NamedTuple, TypeAlias, TypedDict
 from eshuf.api import Api
 from eshuf.errors import NotFoundError, RefusedError
 from eshuf.match import Fields, Match, agreed, digests_in, is_pattern, request_key, require_own
-from eshuf.series import Series, mixture_of
+from eshuf.series import Series
 from eshuf.submitting import as_json, hash_of, union
 
 _FORESEEN_MAX = 10_000  # Epochs, for a function that has no last one.
@@ -74,8 +73,8 @@ class PhasedSeries(Series):
     def _fits(self, match: Match) -> bool:
         return bool(match["request"] == self._key)
 
-    def _excludes(self) -> bool:
-        return bool(self._excluded)
+    def _omits(self) -> bool:
+        return bool(self._excluded) or super()._omits()
 
     def _begin(self, match: Match | None) -> None:
         self._fields = self._request
@@ -91,6 +90,9 @@ class PhasedSeries(Series):
         self._first = number if self._first is None else self._first
         plan = self._plan_of(number)
         match = plan.match | {"excluded": self._hashes(plan), "earlier": self._earlier(plan)}
+        # Also of the datasets that only a later epoch has.
+        listed = {name: self._digests[name] for name in self._excluded if name in self._digests}
+        match["digests"] = listed | match["digests"]
         return match, not match["patterns"].keys() <= self._given.keys()
 
     def _hashes(self, plan: _Plan) -> Fields:
@@ -128,24 +130,10 @@ class PhasedSeries(Series):
         if job["epoch"] >= number or job.get("keep_last") != self._fields["keep_last"]:
             return False
         plan = self._plan_of(job["epoch"])
-        if job["dataset_ids"] != plan.preview["dataset_ids"] or not (status := self._status(job)):
-            return False
-        starts = [source["start"] for source in status["sources"]]
-        wanted = [float(start) for start in plan.fields["consumed"]]
-        is_alike = (starts, mixture_of(status)) == (wanted, mixture_of(plan.preview))
-        return is_alike and self._omits_the_same(job, plan)
-
-    def _omits_the_same(self, job: Fields, plan: _Plan) -> bool:
-        try:
-            mix = json.loads(self._api.call(f"/v1/jobs/{job['job']}/recipe"))["mix"]
-        except RefusedError:  # It has failed, or is gone.
-            return False
-        if "resting" in mix or any("stops" in source for source in mix["sources"]):
-            return False
-        own = [x["excluded"] for x in self._earlier(plan) if job["epoch"] <= x["last"]]
-        found = [hash_of(source.get("excluded", [])) for source in mix["sources"]]
+        earlier = [x["excluded"] for x in self._earlier(plan) if job["epoch"] <= x["last"]]
         digests = plan.preview["dataset_digests"]
-        return any(found == [*map(each.get, digests)] for each in [self._hashes(plan), *own])
+        omitted = ([*map(each.get, digests)] for each in [self._hashes(plan), *earlier])
+        return self._is_like(job, plan.preview, *omitted)
 
     def _fields_for(self, number: int) -> Fields:
         plan = self._plan_of(number)
@@ -175,6 +163,7 @@ class PhasedSeries(Series):
         for digest, source in zip(preview["dataset_digests"], preview["sources"], strict=True):
             start = last.ends.get(digest, Decimal(0))
             fields["consumed"].append(f"{start:f}")
+            source["start"] = float(start)
             ends[digest] = max(start + Decimal(str(source["repeat"])), ends.get(digest, start))
         match = {
             "request": self._key,

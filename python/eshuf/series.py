@@ -2,9 +2,10 @@
 
 import json
 from collections.abc import Callable
+from typing import TypeAlias
 
 from eshuf.api import Api
-from eshuf.errors import NotFoundError, RefusedError
+from eshuf.errors import RefusedError
 from eshuf.match import (
     Fields,
     Match,
@@ -17,13 +18,18 @@ from eshuf.match import (
     pinned,
     require_same_records,
 )
+from eshuf.submitting import hash_of, union
 
 _LISTED_MAX = 1_000_000
 
 
-def mixture_of(job: Fields) -> object:
-    repeats = [source["repeat"] for source in job.get("sources", ())]
-    return repeats, [job.get(name) for name in ("holdout", "holdout_by", "only_holdout")]
+# For each source of a job, the hash of its excluded records, if it has any.
+Omitted: TypeAlias = list[str | None]
+
+
+def _outline(job: Fields) -> object:
+    amounts = [(source["start"], source["repeat"]) for source in job.get("sources", ())]
+    return amounts, [job.get(name) for name in ("holdout", "holdout_by", "only_holdout")]
 
 
 class Series:
@@ -44,20 +50,22 @@ class Series:
         self._digests: dict[str, str] = {}
         # A bookmark also gives its match to a run's next stage, which has other amounts.
         if match and is_of_names(match) and not self._fits(match):
-            self._digests, match = dict(match["digests"]) if self._excludes() else {}, None
+            self._digests, match = dict(match["digests"]) if self._omits() else {}, None
         self._begin(match)
 
     def _fits(self, match: Match) -> bool:
         return are_of_one_run(match, keys_of(self._request))
 
-    def _excludes(self) -> bool:
-        return bool(self._request.get("exclude"))
+    def _omits(self) -> bool:
+        """Whether the run leaves out records by their places."""
+        by_place = self._request.get("holdout") and self._request.get("holdout_by") != "content"
+        return bool(by_place or self._request.get("exclude"))
 
     def _begin(self, match: Match | None) -> None:
         self._fields = self._request
         self._match: Match | None = None
         # These choose records by their places, so a resumed run must notice a changed dataset.
-        counts_places = any(self._request.get(name) for name in ("exclude", "repeat", "weights"))
+        counts_places = self._omits() or any(map(self._request.get, ("repeat", "weights")))
         if match or counts_places or has_pattern(self._request):
             self.pin(match or find_match(self._request, self._post_checked))
         self._is_new_match = not match and has_pattern(self._request)
@@ -76,15 +84,7 @@ class Series:
         them. The rule is that of the coordinator's `IsSucceeded`."""
         if "keep_last" not in self._fields:
             return []
-        preview = self._post_checked(self._fields | {"dry_run": True})
-        kept = [
-            job
-            for job in self._listed()
-            if (job["state"], job["dataset_ids"]) == ("committed", preview["dataset_ids"])
-            and "keep_last" in job
-            and (status := self._status(job))
-            and mixture_of(status) == mixture_of(preview)
-        ]
+        kept = [job for job in self._listed() if self._is_kept(job)]
         spent, newer = [], {(number, self._fields["keep_last"])}
         for job in kept:
             successors = {epoch: keep for epoch, keep in sorted(newer) if epoch > job["epoch"]}
@@ -98,11 +98,30 @@ class Series:
         jobs = json.loads(self._api.call(f"/v1/jobs?limit={_LISTED_MAX}"))["jobs"]
         return [job for job in jobs if job["seed"] == self._fields["seed"]]
 
-    def _status(self, job: Fields) -> Fields | None:
+    def _is_kept(self, job: Fields) -> bool:
+        """Whether it is a committed epoch of this run."""
+        if job["state"] != "committed" or "keep_last" not in job:
+            return False
+        preview = self._post_checked(self._fields | {"epoch": job["epoch"], "dry_run": True})
+        own, excluded = f"{job['team']}/", self._fields.get("exclude") or {}
+        names = [name.removeprefix(own) for name in preview["datasets"]]
+        lists = [union(excluded.get(name, []), excluded.get(own + name, [])) for name in names]
+        counts = [source.get("excluded", 0) for source in preview["sources"]]
+        return counts == [*map(len, lists)] and self._is_like(job, preview, [*map(hash_of, lists)])
+
+    def _is_like(self, job: Fields, preview: Fields, *omitted: Omitted) -> bool:
+        """Whether a listed job is the previewed one, with any of these exclusions."""
+        if any(job[key] != preview[key] for key in {"team", "dataset_ids"} & preview.keys()):
+            return False
         try:
-            return dict(json.loads(self._api.call(f"/v1/jobs/{job['job']}")))
-        except NotFoundError:
-            return None
+            if _outline(json.loads(self._api.call(f"/v1/jobs/{job['job']}"))) != _outline(preview):
+                return False
+            mix = json.loads(self._api.call(f"/v1/jobs/{job['job']}/recipe"))["mix"]
+        except RefusedError:  # It has failed, or is gone.
+            return False
+        if "resting" in mix or any("stops" in source for source in mix["sources"]):
+            return False
+        return [hash_of(source.get("excluded", [])) for source in mix["sources"]] in omitted
 
     def submit(self, number: int) -> str:
         """The name of the epoch's job."""

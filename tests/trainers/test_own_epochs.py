@@ -1,0 +1,82 @@
+"""A run of `Client.epochs` keeps to its own jobs and datasets."""
+
+import pytest
+
+from eshuf import Client, RefusedError
+from harness import add_team
+
+RECORDS = b"".join(b"%099d\n" % number for number in range(1000))  # 100 kB
+
+
+@pytest.fixture
+def team(cluster, name):
+    (team := add_team(cluster, name)).run("dataset", "add", "web", "-", input=RECORDS)
+    return team
+
+
+@pytest.fixture
+def client(cluster, team):
+    return Client(cluster.url, team.token)
+
+
+@pytest.mark.parametrize("other", ["exclusions", "fork"])
+def test_a_run_at_its_quota_removes_no_epoch_of_another(cluster, team, client, other):
+    (first := client.submit("web", seed=1)).wait()
+    fork = {"epoch": 1, "after": f"{first.name}:500", "repeat": [1]}
+    options = fork if other == "fork" else {"exclude": {"web": [3]}}
+    (kept := client.submit("web", seed=1, keep_last=5, **options)).wait()
+    first.remove()
+    cluster.run("team", "set", team.name, "--max-stored", "450kB")
+    assert [*map(len, client.epochs("web", range(5), seed=1, keep_last=2))] == [1000] * 5
+    assert kept.status()["state"] == "committed"
+
+
+@pytest.mark.parametrize("options", [{}, {"repeat": [0.9]}], ids=["whole", "a sample"])
+def test_a_run_with_exclusions_removes_its_own_epochs_at_its_quota(cluster, team, client, options):
+    run = options | {"seed": 1, "keep_last": 2}
+    (kept := client.submit("web", exclude={"web": [4]}, **run)).wait()
+    cluster.run("team", "set", team.name, "--max-stored", "450kB")
+    assert len([*client.epochs("web", range(4), exclude={"web": [3]}, **run)]) == 4
+    assert kept.status()["state"] == "committed"
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"mixture": [{"datasets": ["code"]}, {}], "exclude": {"web": [3]}},
+        {"holdout": 0.1, "holdout_by": "position"},
+    ],
+    ids=["a later epoch's takedown", "a holdout"],
+)
+def test_a_match_refuses_a_changed_dataset_whose_records_are_left_out_by_place(
+    team, client, options
+):
+    team.run("dataset", "add", "code", "-", input=b"code\n")
+    match = next(client.epochs("web", [0], seed=1, **options)).match
+    assert len(next(client.epochs("web", [1], seed=1, match=match, **options))) < 1000
+    team.run("dataset", "rm", "web")
+    team.run("dataset", "add", "web", "-", input=b"one more\n" + RECORDS)
+    with pytest.raises(RefusedError, match="web was replaced"):
+        next(client.epochs("web", [1], seed=1, match=match, **options))
+
+
+@pytest.mark.parametrize("amounts", [{}, {"repeat": [0.5]}, {"weights": [1], "records": 300}])
+def test_a_pattern_finds_its_job_once_the_earlier_is_gone(team, client, amounts):
+    team.run("dataset", "add", "web2", "-", input=RECORDS[:5000])
+    (first := client.submit("web*", seed=1)).wait()
+    request = amounts | {"seed": 1, "after": f"{first.name}:50"}
+    (second := client.submit("web*", epoch=1, **request)).wait()
+    first.remove()
+    assert client.submit("web*", epoch=1, **request).name == second.name
+    with pytest.raises(RefusedError, match="no job"):
+        client.submit("web*", epoch=2, **request)
+
+
+def test_a_table_is_not_taken_for_its_labels(client):
+    table = pytest.importorskip("pandas").DataFrame([3, 17])
+    with pytest.raises(ValueError, match="list of numbers"):
+        client.submit("web", seed=1, exclude={"web": table})
+    epoch = client.submit("web", seed=1, exclude={"web": table[0]}).wait()
+    assert {*range(1000)} - {*map(int, epoch)} == {3, 17}
+    with pytest.raises(ValueError, match="list of numbers"):
+        epoch.__getitems__(table)
