@@ -11,5 +11,5 @@ workers, `health` failed, and withdrawals got 503.
 
 **Tests.** `test_a_restore_expects_no_more_machines_than_it_is_told`.
 
-**Cost.** If some absent machines have left and others are only off, `health` may name the wrong ones until they are heard or
-forgotten.
+**A second tester (a model)** found that the count was filled by chance, also with drained machines, so that one that was only off went unlisted. Drained workers no longer
+fill it, and the others are taken by how many disks list them. `test_a_recounted_restore_lists_the_machine_that_is_only_off` shows that.

@@ -26,12 +26,7 @@ Asking for most of every list refused a restore of one machine in two that the b
 at every step stopped an interrupted restore in the simulator, so only the last step does. Waiting for all machines broke the documented restore of
 backups of 0.3.0 and earlier, which keep the old rule.
 
-**Open.** If most machines are given up, and later serve a restore with coordinators that were also away, while all others are off, nothing
-that is heard knows better. `test_a_restore_on_outdated_disks_alone_revives_no_token` is expected to fail. With a backup of 0.3.0 or earlier,
-emptied coordinators are enough for that.
-
 **A second tester (a model) broke this fix.** An epoch that expired during a restore replaced the lists that the restore was waiting on, so no list is now
 written until it ends. A removal that no worker had heard was lost with the coordinators' folders, so a dataset's removal now needs one worker. The same for jobs was
-taken back, since the simulator removes queued jobs while no worker runs: it must first tell those from committed ones. A drain or the
-end of a job that no worker heard is still lost so, and `--machines` still gives up the one worker that knew. That flag may also register a drained
-machine in place of one that is off (`test_a_recounted_restore_lists_the_machine_that_is_only_off`).
+taken back, since the simulator removes queued jobs while no worker runs: it must first tell those from committed ones. The coordinators' record was
+[removed later](coordinators-confirmed-endings-alone.md).

@@ -34,25 +34,73 @@ def kill(workers):
         worker.kill()
 
 
-@pytest.mark.parametrize("coordinator_remembers", [True, False])
-def test_a_removal_and_a_drain_that_one_worker_heard_of(
-    start_cluster, tmp_path, coordinator_remembers
-):
+def test_all_that_ends_is_confirmed_only_once_no_restore_can_miss_it(start_cluster, tmp_path):
     cluster, team, job = start(start_cluster, tmp_path, 4)
-    kill(cluster.workers[1:])
-    team.run("rm", job)
-    team.run("dataset", "rm", "text")
-    cluster.run("drain", "worker-3")
-    if not coordinator_remembers:
-        cluster.coordinators[0].wipe()
-    lose_metadata_while_off(cluster, cluster.workers[:1])
-    if coordinator_remembers:
-        cluster.run("restore", tmp_path / "backup")
-    else:
-        assert_restore_waits_for(cluster, cluster.workers[:1], tmp_path / "backup")
+    kill(cluster.workers)
+    queued = team.json("submit", "text", "--seed=2")["job"]
+    other = add_team(cluster, "b")
+    cluster.run("backup", tmp_path / "backup")
+    requests = [
+        ("POST", f"/v1/jobs/{queued}/cancel"),
+        ("PUT", "/v1/workers/worker-3/drain"),
+        ("DELETE", f"/v1/jobs/{job}"),
+        ("DELETE", "/v1/datasets/a%2Ftext"),
+        ("DELETE", "/v1/teams/b"),
+    ]
+
+    def statuses():
+        return [cluster.request(*request).status for request in requests]
+
+    assert statuses() == statuses() == [503] * 5
     assert team.request("GET", f"/v1/jobs/{job}").status == 404
+    cluster.up()
+    wait_until(lambda: statuses() == [200, 200, 404, 404, 404], "all are confirmed")
+    cluster.coordinators[0].wipe()
+    lose_metadata_while_off(cluster, cluster.workers[:1])
+    cluster.run("restore", tmp_path / "backup")
+    cluster.workers[0].resume()
+    assert team.json("jobs")["jobs"] == []
+    assert other.request("GET", "/v1/jobs").status == 401
     assert [each["state"] for each in team.json("dataset", "list")["datasets"]] == ["withheld"]
     wait_until(lambda: drained(cluster) == ["worker-3"], "it is shown as drained")
+
+
+def test_one_worker_of_four_confirms_no_removal_and_no_drain(start_cluster, tmp_path):
+    cluster, team, job = start(start_cluster, tmp_path, 4)
+    kill(cluster.workers[1:])
+    assert team.request("DELETE", f"/v1/jobs/{job}").status == 503
+    assert team.request("DELETE", "/v1/datasets/text").status == 503
+    assert cluster.request("PUT", "/v1/workers/worker-3/drain").status == 503
+
+
+def test_one_command_gives_up_any_number_of_dead_machines(start_cluster, tmp_path):
+    cluster, team, job = start(start_cluster, tmp_path, 20)
+    kill(cluster.workers[1:])
+    cluster.run("drain", *(worker.name for worker in cluster.workers[1:]))
+    team.run("rm", job)
+
+
+def test_epochs_expire_while_most_machines_of_an_early_backup_are_off(start_cluster, tmp_path):
+    cluster, team, _ = start(start_cluster, tmp_path, 1)
+    grow(cluster, 4)
+    team.run("rm", team.shuffle("text", 2))  # The first machine has then recorded the new ones.
+    job = team.json("submit", "text", "--seed=3", "--expire-after=3s", "--wait")["job"]
+    cluster.workers[0].kill()
+    wait_until(lambda: team.request("GET", f"/v1/jobs/{job}").status == 404, "it has expired")
+    cluster.run("team", "revoke", "a", team.token)
+    cluster.coordinators[0].wipe()
+    lose_metadata_while_off(cluster, cluster.workers[1:])
+    assert_restore_waits_for(cluster, cluster.workers[1:], tmp_path / "backup")
+    assert team.request("GET", "/v1/jobs").status == 401
+
+
+def test_a_lower_count_of_machines_gives_up_no_witness_that_it_counts(start_cluster, tmp_path):
+    cluster, team, _ = start(start_cluster, tmp_path, 4)
+    kill(cluster.workers[2:])
+    cluster.run("team", "revoke", "a", team.token)
+    lose_metadata_while_off(cluster, cluster.workers[:2])
+    assert_restore_waits_for(cluster, [cluster.workers[1]], tmp_path / "backup", "--machines=3")
+    assert team.request("GET", "/v1/jobs").status == 401
 
 
 def test_a_backup_from_before_growth_and_an_earlier_restore(start_cluster, tmp_path):
@@ -164,3 +212,61 @@ def test_an_epoch_that_expires_does_not_end_the_wait_of_a_restore(start_cluster,
     lose_metadata_while_off(cluster, cluster.workers[1:])
     assert_restore_waits_for(cluster, cluster.workers[1:], tmp_path / "backup")
     assert team.request("GET", "/v1/jobs").status == 401
+
+
+def test_a_restore_on_outdated_disks_alone_revives_no_token(start_cluster, tmp_path):
+    """Most machines and the coordinator's folder are from before they were given up."""
+    cluster = start_cluster(workers=3, coordinators=1)
+    team = add_team(cluster, "a")
+    cluster.run("backup", tmp_path / "backup")
+    kept = cluster.coordinators[0].dir / "witnesses"
+    outdated = kept.read_bytes()
+    for worker in cluster.workers[1:]:
+        worker.kill()
+    for worker in cluster.workers[1:]:
+        cluster.run("drain", worker.name)
+    cluster.run("team", "revoke", "a", team.token)
+    cluster.coordinators[0].kill()
+    kept.write_bytes(outdated)
+    lose_metadata_while_off(cluster, cluster.workers[:1])
+    assert_restore_waits_for(cluster, cluster.workers[:1], tmp_path / "backup")
+    assert team.request("GET", "/v1/jobs").status == 401
+
+
+def test_most_machines_serve_a_restore_after_the_coordinators_disks(start_cluster, tmp_path):
+    cluster = start_cluster(workers=3, coordinators=1)
+    add_team(cluster, "a")
+    cluster.run("backup", tmp_path / "backup")
+    cluster.coordinators[0].wipe()
+    lose_metadata_while_off(cluster, cluster.workers[:1])
+    with cluster.start("restore", tmp_path / "backup") as restore:
+        waits = any(b"only 2 of 3 do" in line for line in restore.stderr)
+        restore.kill()
+    cluster.workers[0].resume()
+    assert not waits
+
+
+def test_a_restore_brings_back_no_removed_team(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=1)
+    add_team(cluster, "a")
+    cluster.run("backup", tmp_path / "backup")
+    cluster.run("team", "rm", "a")
+    lose_metadata(cluster)
+    cluster.run("restore", tmp_path / "backup")
+    assert cluster.json("team", "list")["teams"] == []
+
+
+def test_a_namesake_inherits_no_dataset_that_a_restore_withholds(start_cluster, tmp_path):
+    cluster, team, job = start(start_cluster, tmp_path, 1)
+    team.run("rm", job)
+    team.run("dataset", "rm", "text")
+    cluster.run("team", "rm", "a")
+    lose_metadata(cluster)
+    cluster.run("restore", tmp_path / "backup")
+    assert "of the removed team a" in cluster.fail("team", "add", "a")
+    cluster.run("dataset", "rm", "a/text")
+    heir = add_team(cluster, "a")
+    cluster.run("backup", tmp_path / "backup")
+    lose_metadata(cluster)
+    cluster.run("restore", tmp_path / "backup")
+    assert heir.datasets() == []

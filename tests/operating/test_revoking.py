@@ -228,10 +228,10 @@ def test_a_restore_brings_no_revoked_token_back(start_cluster, tmp_path):
     cluster.run("backup", tmp_path / "backup.json")
     cluster.run("team", "revoke", "revoked", revoked.token)
     cluster.run("team", "rm", "removed")
-    assert cluster.workers[0].marks() == 3
+    assert cluster.workers[0].marks() == 4
     cluster.flags = ["--workers=2"]
     cluster.up()
-    wait_until(lambda: cluster.workers[1].marks() == 3, "the new worker is told")
+    wait_until(lambda: cluster.workers[1].marks() == 4, "the new worker is told")
     cluster.down()
     for process in [cluster.workers[0], *cluster.etcd]:
         shutil.rmtree(process.dir)
@@ -290,7 +290,7 @@ def grants(cluster, job):
 
 BOTH = ["/kept", "/other"]
 LEFT = ["again", "kept"]
-AFTER_WITHDRAWING = (LEFT, LEFT, {"kept": BOTH, "again": BOTH, "ended": ["/kept"], "removed": []})
+AFTER_WITHDRAWING = (LEFT, LEFT, {"kept": BOTH, "again": BOTH, "ended": ["/kept"]})
 
 
 def lose_metadata(cluster):

@@ -68,6 +68,9 @@ Task<std::string> AddPage(CoordinatorContext& coordinator, std::string name,
   const auto revision = static_cast<int64_t>(ParseId(name.substr(0, dot)).value_or(0));
   if (is_first) {
     co_await RequireNotLost(coordinator);
+    // A deletion, since a full etcd takes nothing else.
+    MetaTransaction note{.deletes = {keys::Of(keys::kNoBackup)}};
+    if (co_await meta.Get(note.deletes.front())) co_await meta.Commit(std::move(note));
   } else if (revision <= 0 || dot == std::string::npos) {
     throw Error(ErrorKind::kInvalid, "a page is '{}', or the `next` of another", kFirstPage);
   }
@@ -185,6 +188,8 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator,
     co_await catalog.teams.table().Refresh();
     co_await ApplyRevocations(catalog.unfenced, catalog.teams.table().revoked());
     co_await catalog.teams.PartKeptTokensFromMakers();
+    Teams unfenced(catalog.unfenced);
+    co_await unfenced.RemoveRevived();
     co_await RegisterAbsentWorkers(coordinator, former);
     if (counted.machines == 0 || counted.recounted) former.machines = former.workers.workers_size();
     co_await NoteBackup(catalog.unfenced, former);  // It may be restored again.

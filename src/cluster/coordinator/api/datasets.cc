@@ -90,17 +90,12 @@ Task<nlohmann::json> DescribeHolders(Catalog& catalog, const Principal& caller, 
   co_return nlohmann::json{{"held_by", seen}, {"held_by_others", others}};
 }
 
-Task<> ConfirmRemoval(CoordinatorContext& coordinator, OwnerId dataset) {
-  co_await RecordDespiteSilence(
-      coordinator, co_await RemovalMarks(coordinator.catalog.meta, dataset), Ending::kRemoval);
-}
-
 Task<HttpResponse> Remove(CoordinatorContext& coordinator, const ApiCall& call) {
   Catalog& catalog = coordinator.catalog;
   if (auto earlier = co_await EarlierAnswer(catalog.meta, call)) {
     const OwnerId id(StoredId(earlier->at("id").get<std::string>()));
     earlier->update(co_await DescribeHolders(catalog, call.caller, id));
-    co_await ConfirmRemoval(coordinator, id);
+    co_await ConfirmRemovals(coordinator);
     co_return JsonResponse(*earlier);
   }
   for (;;) {
@@ -114,7 +109,7 @@ Task<HttpResponse> Remove(CoordinatorContext& coordinator, const ApiCall& call) 
     // The holders are not stored, since they may be too many for one transaction.
     const MetaTransaction note = WithAnswer(call, answer, catalog.events.Note(event));
     if (!co_await catalog.datasets.Remove(dataset, note)) continue;
-    co_await ConfirmRemoval(coordinator, OwnerId(dataset->id()));
+    co_await ConfirmRemovals(coordinator);
     answer.update(holders);
     co_return JsonResponse(answer);
   }
@@ -140,7 +135,10 @@ Task<HttpResponse> Keep(CoordinatorContext& coordinator, const ApiCall& call) {
 void AddDatasetRoutes(CoordinatorContext& coordinator) {
   coordinator.router.Add("GET", "/v1/datasets", Access::kRead, coordinator.catalog, List);
   coordinator.router.Add("GET", "/v1/datasets/{}", Access::kRead, coordinator.catalog, Get);
-  coordinator.router.Add("DELETE", "/v1/datasets/{}", Access::kWrite, coordinator, Remove);
+  coordinator.router.Add("DELETE", "/v1/datasets/{}", Access::kWrite,
+                         [&coordinator](const ApiCall& call) {
+                           return ConfirmingAbsence(coordinator, Remove(coordinator, call));
+                         });
   coordinator.router.Add("POST", "/v1/datasets/{}/keep", Access::kAdmin, coordinator, Keep);
 }
 

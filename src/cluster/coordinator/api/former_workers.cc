@@ -1,6 +1,7 @@
 #include "cluster/coordinator/api/former_workers.h"
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -33,19 +34,30 @@ void AddMissing(const pb::Register& former, pb::Register& listed) {
   }
 }
 
-// Which of the absent machines have left is not known. One that is left out counts once it is
-// heard.
-pb::Register WithinCount(const Roster& roster, const FormerCluster& cluster) {
-  if (!cluster.recounted) return cluster.workers;
+// The absent machines that the fewest disks list are taken to have left. One that is left out
+// counts once it is heard.
+Task<pb::Register> WithinCount(CoordinatorContext& coordinator, const FormerCluster& cluster) {
+  if (!cluster.recounted) co_return cluster.workers;
+  const MetaListing drains = co_await coordinator.catalog.meta.List(keys::Of(keys::kDraining), 0);
+  const auto is_drained = [&](uint64_t id) {
+    return std::ranges::count(drains.entries, keys::Of(keys::kDraining, id), &MetaEntry::key) > 0;
+  };
+  std::map<WorkerId, size_t> listings = co_await CountListings(coordinator);
+  std::vector workers(cluster.workers.workers().begin(), cluster.workers.workers().end());
+  std::ranges::sort(workers, std::greater(),
+                    [&](const auto& worker) { return listings[WorkerId(worker.id())]; });
   std::set<std::string> machines;
-  for (const auto& [name, member] : roster.ByName()) machines.insert(member->site.machine);
-  uint64_t count = roster.MachinesInAll();
+  for (const auto& [name, member] : coordinator.fleet.roster.ByName()) {
+    if (!is_drained(member->id())) machines.insert(member->site.machine);
+  }
   pb::Register kept;
-  for (const pb::Register::Worker& worker : cluster.workers.workers()) {
-    if (count < cluster.machines && machines.insert(worker.machine()).second) ++count;
+  for (const pb::Register::Worker& worker : workers) {
+    if (machines.size() < cluster.machines && !is_drained(worker.id())) {
+      machines.insert(worker.machine());
+    }
     if (machines.contains(worker.machine())) *kept.add_workers() = worker;
   }
-  return kept;
+  co_return kept;
 }
 
 // With the workers that have only just been heard.
@@ -116,7 +128,7 @@ Task<> UpdateDrains(CoordinatorContext& coordinator, const FormerCluster& former
 Task<> RegisterAbsentWorkers(CoordinatorContext& coordinator, const FormerCluster& cluster) {
   MetaStore& meta = coordinator.catalog.unfenced;
   const Roster& roster = coordinator.fleet.roster;
-  const pb::Register former = WithinCount(roster, cluster);
+  const pb::Register former = co_await WithinCount(coordinator, cluster);
   const auto is_back = [&](const pb::Register::Worker& worker) {
     return roster.IsLive(WorkerId(worker.id()));
   };

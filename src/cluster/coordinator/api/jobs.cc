@@ -142,7 +142,9 @@ class JobApi {
     router.Add("GET", "/v1/jobs", Access::kRead, *this, &JobApi::List);
     router.Add("GET", "/v1/jobs/{}", Access::kRead, *this, &JobApi::Get);
     router.Add("POST", "/v1/jobs/{}/cancel", Access::kWrite, *this, &JobApi::Cancel);
-    router.Add("DELETE", "/v1/jobs/{}", Access::kWrite, *this, &JobApi::Remove);
+    router.Add("DELETE", "/v1/jobs/{}", Access::kWrite, [this](const ApiCall& call) {
+      return ConfirmingAbsence(*coordinator_, Remove(call));
+    });
   }
 
  private:

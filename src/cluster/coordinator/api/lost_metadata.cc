@@ -6,6 +6,18 @@
 #include "cluster/coordinator/heal/loss_watch.h"
 
 namespace eshuf {
+namespace {
+
+Task<> NoteNewCluster(MetaStore& meta) {
+  MetaTransaction note{.puts = {{keys::Of(keys::kNoBackup), ""}}};
+  for (const std::string_view key :
+       {keys::kNoBackup, keys::kBackedUpWorkers, keys::kRestoring, keys::kLastRestore}) {
+    note.conditions.push_back({keys::Of(key), 0});
+  }
+  (void)co_await Try(meta.Commit(std::move(note)));  // etcd may be full.
+}
+
+}  // namespace
 
 Task<bool> IsMetadataLost(CoordinatorContext& coordinator) {
   MetaStore& meta = coordinator.catalog.meta;
@@ -18,7 +30,9 @@ Task<bool> IsMetadataLost(CoordinatorContext& coordinator) {
 }
 
 Task<> RequireMetadata(CoordinatorContext& coordinator) {
-  if (!co_await IsMetadataLost(coordinator)) co_return;
+  MetaStore& meta = coordinator.catalog.meta;
+  if (co_await IsInUse(meta)) co_return;
+  if (!co_await IsMetadataLost(coordinator)) co_return co_await NoteNewCluster(meta);
   throw Error(ErrorKind::kUnavailable,
               "the cluster has lost its metadata; run `eshuf restore FILE`, or `eshuf restore "
               "--afresh` to go on without its teams, datasets and epochs");

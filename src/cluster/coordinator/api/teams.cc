@@ -126,6 +126,7 @@ Task<HttpResponse> Add(CoordinatorContext& coordinator, const ApiCall& call) {
     co_return WithToken(coordinator, call, *earlier);
   StoredTeam team;
   team.record.set_name(body.value("name", ""));
+  team.record.set_id(coordinator.host.Random() | 1);
   co_await ApplySettings(body, team.record, coordinator.host);
   pb::TokenRecord first;
   first.set_team(team->name());
@@ -286,10 +287,15 @@ void AddTeamRoutes(CoordinatorContext& coordinator) {
   router.Add("POST", "/v1/teams", Access::kAdmin, coordinator, Add);
   router.Add("GET", "/v1/teams", Access::kRead, coordinator, List);
   router.Add("PATCH", "/v1/teams/{}", Access::kAdmin, coordinator, Change);
-  router.Add("DELETE", "/v1/teams/{}", Access::kAdmin, coordinator, Remove);
+  router.Add("DELETE", "/v1/teams/{}", Access::kAdmin, [&coordinator](const ApiCall& call) {
+    return ConfirmingAbsence(coordinator, Remove(coordinator, call));
+  });
   router.Add("POST", "/v1/teams/{}/tokens", Access::kWrite, coordinator, AddToken);
   router.Add("GET", "/v1/teams/{}/tokens", Access::kWrite, coordinator, ListTokens);
-  router.Add("DELETE", "/v1/teams/{}/tokens/{}", Access::kWrite, coordinator, Revoke);
+  router.Add("DELETE", "/v1/teams/{}/tokens/{}", Access::kWrite,
+             [&coordinator](const ApiCall& call) {
+               return ConfirmingAbsence(coordinator, Revoke(coordinator, call));
+             });
 }
 
 }  // namespace eshuf

@@ -75,10 +75,9 @@ Task<HttpResponse> List(CoordinatorContext& coordinator, const ApiCall& call) {
   co_return JsonResponse({{"workers", workers}, {"slowest", slowest}});
 }
 
-Task<> ConfirmDrain(CoordinatorContext& coordinator, Presence& presence, std::string worker) {
+Task<> ConfirmDrain(CoordinatorContext& coordinator, Presence& presence) {
   co_await presence.HaveAllLook();
-  co_await RecordDespiteSilence(coordinator, co_await DrainMarks(coordinator.catalog.meta, worker),
-                                Ending::kWayOut);
+  co_await ConfirmRemovals(coordinator);
 }
 
 Task<HttpResponse> SetDraining(CoordinatorContext& coordinator, Presence& presence,
@@ -87,7 +86,7 @@ Task<HttpResponse> SetDraining(CoordinatorContext& coordinator, Presence& presen
   const bool drain = call.request.method == "PUT";
   MetaStore& meta = coordinator.catalog.meta;
   if (auto earlier = co_await EarlierAnswer(meta, call)) {
-    co_await ConfirmDrain(coordinator, presence, earlier->at("id"));
+    co_await ConfirmDrain(coordinator, presence);
     co_return JsonResponse(*earlier);
   }
   co_await coordinator.fleet.roster.Settled();
@@ -113,7 +112,7 @@ Task<HttpResponse> SetDraining(CoordinatorContext& coordinator, Presence& presen
   change = WithAnswer(call, answer, std::move(change));
   const Event event = ClusterEvent(call.actor(), drain ? "drain" : "undrain", name);
   co_await meta.Commit(coordinator.catalog.events.Note(event, std::move(change)));
-  co_await ConfirmDrain(coordinator, presence, id);
+  co_await ConfirmDrain(coordinator, presence);
   co_return JsonResponse(answer);
 }
 

@@ -39,14 +39,6 @@ Task<> AddDrainMark(MetaStore& meta, std::string worker, bool drain, MetaTransac
   if (drain == (next % 2 == 0)) change.puts.push_back(Revocation(Mark(worker, next)));
 }
 
-Task<std::set<std::string>> DrainMarks(MetaStore& meta, std::string worker) {
-  std::set<std::string> marks;
-  for (uint64_t left = co_await CountMarks(meta, worker); left > 0;) {
-    marks.insert(Mark(worker, --left));
-  }
-  co_return marks;
-}
-
 MetaTransaction::Put EarlyDrain(const std::string& worker, bool drain) {
   return {keys::Of(keys::kEarlyDrains, worker), drain ? "drain" : ""};
 }

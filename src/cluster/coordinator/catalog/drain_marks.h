@@ -2,7 +2,6 @@
 // revocation of a hash, since the workers keep those for a restore.
 #pragma once
 
-#include <set>
 #include <string>
 
 #include "cluster/coordinator/meta/meta_store.h"
@@ -21,9 +20,6 @@ MetaTransaction DrainChange(const DrainSubject& worker, bool drain);
 
 // Adds the mark to the transaction that drains or undrains the worker with this id.
 Task<> AddDrainMark(MetaStore& meta, std::string worker, bool drain, MetaTransaction& change);
-
-// All that the worker has.
-Task<std::set<std::string>> DrainMarks(MetaStore& meta, std::string worker);
 
 // Empty metadata may lack earlier marks, and so misnumber this one. With this entry, a restore
 // numbers it again, by RenumberEarlyDrains, once it has the workers' marks.

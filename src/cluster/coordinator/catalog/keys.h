@@ -64,6 +64,7 @@ inline constexpr std::string_view kAttempts = "attempt/";      // TEAM/REQUEST: 
 inline constexpr std::string_view kEarlyDrains = "restore/drain/";  // WORKER: see drain_marks.h
 inline constexpr std::string_view kWitnesses = "fleet/witnesses";   // See witness_list.h
 inline constexpr std::string_view kBackedUpWorkers = "fleet/backed-up";  // See witnesses.h
+inline constexpr std::string_view kNoBackup = "fleet/no-backup";         // None has ever been taken
 
 inline std::string Of(std::string_view prefix, std::string_view name = "") {
   return std::string(prefix).append(name);

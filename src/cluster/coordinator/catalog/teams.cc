@@ -52,6 +52,24 @@ Task<> RequireNoFilesInUse(MetaStore& meta, const pb::TeamRecord& team) {
   }
 }
 
+std::string HashOfRemoval(const pb::TeamRecord& team) {
+  return HashOfToken(fmt::format("team-end:{}:{}", team.name(), IdText(team.id())));
+}
+
+// All of the team but its tokens. False if a condition of `note` fails.
+Task<bool> Erase(MetaStore& meta, pb::TeamRecord team, MetaTransaction note) {
+  const std::string name = team.name();
+  const MetaTransaction fence{.conditions = note.conditions};
+  if (!co_await UnshareAll<pb::DatasetRecord>(meta, keys::kDatasets, name, fence)) co_return false;
+  if (!co_await UnshareAll<pb::JobRecord>(meta, keys::kJobs, name, fence)) co_return false;
+  MetaListing slots = co_await meta.List(keys::Under(kSlotKeys, name), 0);
+  co_await DeleteEntries(meta, std::move(slots.entries));
+  std::ranges::move(SetGrants(team, {}, 0).puts, std::back_inserter(note.puts));
+  note.puts.push_back(Revocation(HashOfRemoval(team)));
+  note.deletes = {keys::Of(keys::kTeams, name), keys::Of(keys::kQuotas, name)};
+  co_return (co_await meta.Commit(std::move(note))).has_value();
+}
+
 void AddReplacement(const StoredTeam& team, MetaTransaction& transaction) {
   const std::string key = keys::Of(keys::kTeams, team->name());
   transaction.conditions.push_back({key, team.revision});
@@ -122,6 +140,13 @@ Task<std::vector<StoredTeam>> Teams::List() {
 Task<bool> Teams::Put(StoredTeam team, MetaTransaction note) {
   CheckName("team", team->name());
   if (team->name() == kAdminTeam) co_return false;
+  if (team.revision == 0 && co_await HasData(*meta_, team->name())) {
+    if (co_await meta_->Get(keys::Of(keys::kTeams, team->name()))) co_return false;
+    throw Error(ErrorKind::kConflict,
+                "a restore has brought back datasets or jobs of the removed team {0}: remove them "
+                "first, with `eshuf dataset rm {0}/NAME` and `eshuf rm`",
+                team->name());
+  }
   AddReplacement(team, note);
   note.puts.push_back({keys::Of(keys::kQuotas, team->name()), ""});  // Its usage may be outdated.
   co_return (co_await meta_->Commit(std::move(note))).has_value();
@@ -142,26 +167,36 @@ Task<bool> Teams::TryToRemove(StoredTeam team, MetaTransaction note) {
   co_await RequireNoFilesInUse(*meta_, team.record);
   note.conditions.push_back({keys::Of(keys::kTeams, name), team.revision});
   const MetaTransaction fence{.conditions = note.conditions};
-  std::vector<std::string> tokens;
-  co_await table_.Refresh();
-  for (const auto& [hash, token] : table_.Unrevoked()) {
-    if (token.team() == name) tokens.push_back(hash);
-  }
-  co_await MarkRevoked(std::move(tokens), fence);
+  co_await RevokeTokensOf(name, fence);
   if (co_await HasData(*meta_, name)) {
     throw Error(ErrorKind::kConflict,
                 "team {0} added a dataset or a job just before its tokens were revoked: remove "
                 "that first, or keep the team and run `eshuf team token {0}`",
                 name);
   }
-  if (!co_await UnshareAll<pb::DatasetRecord>(*meta_, keys::kDatasets, name, fence))
-    co_return false;
-  if (!co_await UnshareAll<pb::JobRecord>(*meta_, keys::kJobs, name, fence)) co_return false;
-  MetaListing slots = co_await meta_->List(keys::Under(kSlotKeys, name), 0);
-  co_await DeleteEntries(*meta_, std::move(slots.entries));
-  std::ranges::move(SetGrants(team.record, {}, 0).puts, std::back_inserter(note.puts));
-  note.deletes = {keys::Of(keys::kTeams, name), keys::Of(keys::kQuotas, name)};
-  co_return (co_await meta_->Commit(std::move(note))).has_value();
+  co_return co_await Erase(*meta_, std::move(team.record), std::move(note));
+}
+
+Task<> Teams::RevokeTokensOf(std::string team, MetaTransaction fence) {
+  std::vector<std::string> tokens;
+  co_await table_.Refresh();
+  for (const auto& [hash, token] : table_.Unrevoked()) {
+    if (token.team() == team) tokens.push_back(hash);
+  }
+  co_await MarkRevoked(std::move(tokens), std::move(fence));
+}
+
+Task<> Teams::RemoveRevived() {
+  co_await table_.Refresh();
+  for (bool done = false; !std::exchange(done, true);) {
+    for (const StoredTeam& team : co_await List()) {
+      if (!table_.revoked().contains(HashOfRemoval(team.record))) continue;
+      const MetaTransaction fence{
+          .conditions = {{keys::Of(keys::kTeams, team->name()), team.revision}}};
+      co_await RevokeTokensOf(team->name(), fence);
+      if (!co_await Erase(*meta_, team.record, fence)) done = false;
+    }
+  }
 }
 
 Task<MetaTransaction> Teams::BeginGift(std::string name, MetaTransaction note) {

@@ -34,11 +34,15 @@ class Teams {
   Task<StoredTeam> Get(std::string name);  // Throws kNotFound.
   Task<std::vector<StoredTeam>> List();
 
-  // With revision 0, adds the team. False if its record has changed since.
+  // With revision 0, adds the team. False if its record has changed since. Throws kConflict if a
+  // new team would inherit data.
   Task<bool> Put(StoredTeam team, MetaTransaction note = {});
 
   // With its tokens, and what is shared with it. Throws kConflict while it has datasets or jobs.
   Task<> Remove(std::string name, MetaTransaction note = {});
+
+  // Removes again those that older metadata has brought back. Their datasets stay withheld.
+  Task<> RemoveRevived();
 
   // Adds to `note` what keeps a new token or share from outliving the team's removal. The
   // transaction then fails if the team has changed. Throws kNotFound if there is no such team.
@@ -70,6 +74,7 @@ class Teams {
   TokenTable& table() { return table_; }
 
  private:
+  Task<> RevokeTokensOf(std::string team, MetaTransaction fence);
   Task<bool> TryToRemove(StoredTeam team, MetaTransaction note);
 
   MetaStore* meta_;

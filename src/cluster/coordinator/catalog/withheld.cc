@@ -19,17 +19,6 @@ Task<> NoteRemoval(MetaStore& meta, pb::DatasetRecord dataset, MetaTransaction& 
   removal.puts.push_back(Revocation(HashOfRemoval(dataset)));
 }
 
-Task<std::set<std::string>> RemovalMarks(MetaStore& meta, uint64_t id) {
-  std::set<std::string> marks;
-  pb::DatasetRecord dataset;
-  dataset.set_id(id);
-  while (co_await meta.Get(keys::Of(keys::kTokens, HashOfRemoval(dataset)))) {
-    marks.insert(HashOfRemoval(dataset));
-    dataset.set_times_kept(marks.size());
-  }
-  co_return marks;
-}
-
 bool WithholdIfRemoved(pb::DatasetRecord& dataset, const std::set<std::string>& revoked) {
   if (dataset.withheld() || dataset.state() == pb::DatasetRecord::REMOVED) return false;
   dataset.set_withheld(revoked.contains(HashOfRemoval(dataset)));

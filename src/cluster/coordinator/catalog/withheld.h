@@ -14,9 +14,6 @@ namespace eshuf {
 // Adds the revocation to the transaction that removes the dataset.
 Task<> NoteRemoval(MetaStore& meta, pb::DatasetRecord dataset, MetaTransaction& removal);
 
-// Those that the dataset has had so far.
-Task<std::set<std::string>> RemovalMarks(MetaStore& meta, uint64_t id);
-
 // Whether it has changed the record.
 bool WithholdIfRemoved(pb::DatasetRecord& dataset, const std::set<std::string>& revoked);
 

@@ -194,12 +194,13 @@ class Janitor {
     }
   }
 
-  // For a withdrawal whose coordinator died, and for the jobs that a restore has brought back.
+  // For a withdrawal whose coordinator died, and for what a restore has brought back.
   Task<> FollowWithdrawals() {
     const size_t known = catalog_->teams.table().revoked().size();
     if (known == withdrawals_followed_) co_return;
     if (co_await catalog_->meta.Get(keys::Of(keys::kRestoring))) co_return;
     co_await FailWithdrawnJobs(*coordinator_);
+    co_await catalog_->teams.RemoveRevived();
     withdrawals_followed_ = known;
   }
 

@@ -151,14 +151,17 @@ Task<> RecordEnd(CoordinatorContext& coordinator, JobId job) {
 }  // namespace
 
 Task<> TellOfRemoval(CoordinatorContext& coordinator, JobId job) {
-  co_await RequireNoRestore(coordinator.catalog.meta);
-  const std::set hashes{HashOfEnd(job)};
-  const bool recorded = (co_await Try(RecordEnd(coordinator, job))).ok();
-  if (!recorded) {
-    co_await coordinator.catalog.teams.MarkRevoked({hashes.begin(), hashes.end()});
-    co_await EntrustToCoordinators(coordinator, hashes, Ending::kWayOut);
-  } else if (co_await coordinator.catalog.meta.Get(keys::Of(keys::kTokens, HashOfEnd(job)))) {
-    co_await RecordDespiteSilence(coordinator, hashes, Ending::kRemoval);
+  MetaStore& meta = coordinator.catalog.meta;
+  co_await RequireNoRestore(meta);
+  const Result<> lasts = co_await Try(RecordEnd(coordinator, job));
+  if (lasts.ok()) {
+    if (co_await meta.Get(keys::Of(keys::kTokens, HashOfEnd(job)))) {
+      co_await ConfirmRemovals(coordinator);
+    }
+  } else if (co_await MayHaveBackup(meta)) {
+    // For ConfirmingAbsence.
+    co_await coordinator.catalog.teams.MarkRevoked(std::vector(1, HashOfEnd(job)));
+    throw Error(lasts.error().kind(), "the job has ended, but {}", lasts.error().what());
   }
 }
 

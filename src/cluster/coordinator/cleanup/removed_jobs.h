@@ -13,7 +13,7 @@
 
 namespace eshuf {
 
-// Records the job's end as RecordDespiteSilence does. An epoch that is removed unasked has no
+// Records the job's end as ConfirmRemovals does. An epoch that is removed unasked has no
 // caller who could wait for this, so there it comes before the removal.
 Task<> TellOfRemoval(CoordinatorContext& coordinator, JobId job);
 

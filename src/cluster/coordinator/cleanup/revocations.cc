@@ -118,27 +118,46 @@ Task<> CatchUp(CoordinatorContext& coordinator, Told& told) {
   Told now = table.empty() ? Told() : told;
   if (!table.empty()) co_await Exchange(coordinator, now);
   told = std::move(now);
-  const std::set<std::string> entrusted = co_await ReadEntrusted(coordinator.catalog.meta);
-  if (!entrusted.empty() && (co_await Try(ExchangeRevocations(coordinator))).ok()) {
-    co_await DropEntrusted(coordinator.catalog.meta, entrusted);
-  }
+}
+
+Task<> Confirm(CoordinatorContext& coordinator, std::string_view outcome) {
+  TokenTable& table = coordinator.catalog.teams.table();
+  co_await table.Refresh();
+  const HashSums sums = table.sums_of_revoked();
+  Told told;
+  (void)co_await Try(Within(coordinator.host, kPeriod, "the workers", Exchange(coordinator, told)));
+  const Result<> lasts = co_await Try(RequireWitnesses(coordinator, WorkersIn(told)));
+  if (!lasts.ok()) throw Error(lasts.error().kind(), "{}, but {}", outcome, lasts.error().what());
+  table.set_confirmed(sums);
+}
+
+Task<> ConfirmIfBackedUp(CoordinatorContext& coordinator, std::string_view outcome) {
+  const Result<> lasts = co_await Try(Confirm(coordinator, outcome));
+  if (!lasts.ok() && co_await MayHaveBackup(coordinator.catalog.meta)) throw Error(lasts.error());
 }
 
 }  // namespace
 
 Task<> ExchangeRevocations(CoordinatorContext& coordinator) {
-  co_await coordinator.catalog.teams.table().Refresh();
-  Told told;
-  (void)co_await Try(Within(coordinator.host, kPeriod, "the workers", Exchange(coordinator, told)));
-  const Result<> lasts = co_await Try(RequireWitnesses(coordinator, WorkersIn(told)));
-  if (!lasts.ok())
-    throw Error(lasts.error().kind(), "the access has ended, but {}", lasts.error().what());
+  return Confirm(coordinator, "the access has ended");
 }
 
-Task<> RecordDespiteSilence(CoordinatorContext& coordinator, std::set<std::string> hashes,
-                            Ending ending) {
-  if ((co_await Try(ExchangeRevocations(coordinator))).ok()) co_return;
-  co_await EntrustToCoordinators(coordinator, std::move(hashes), ending);
+Task<bool> MayHaveBackup(MetaStore& meta) {
+  co_return !co_await meta.Get(keys::Of(keys::kNoBackup)) || !co_await IsInUse(meta);
+}
+
+Task<> ConfirmRemovals(CoordinatorContext& coordinator) {
+  return ConfirmIfBackedUp(coordinator, "that has taken effect");
+}
+
+Task<HttpResponse> ConfirmingAbsence(CoordinatorContext& coordinator, Task<HttpResponse> request) {
+  Result<HttpResponse> answer = co_await Try(std::move(request));
+  if (answer.Is(ErrorKind::kNotFound)) {
+    TokenTable& table = coordinator.catalog.teams.table();
+    co_await table.Refresh();
+    if (!table.is_confirmed()) co_await ConfirmIfBackedUp(coordinator, answer.error().what());
+  }
+  co_return std::move(answer.value());
 }
 
 Task<> GatherRevocations(CoordinatorContext& coordinator, const FormerCluster& former) {
@@ -147,7 +166,7 @@ Task<> GatherRevocations(CoordinatorContext& coordinator, const FormerCluster& f
   Told told;
   co_await Exchange(coordinator, told);
   const std::set<WorkerId> answered = WorkersIn(told);
-  co_await Learn(coordinator, co_await HearWitnesses(coordinator, answered, former));
+  co_await HearWitnesses(coordinator, answered, former);
   co_await table.Refresh();
 }
 

@@ -2,8 +2,6 @@
 // backup does not know of later revocations, and the workers do.
 #pragma once
 
-#include <set>
-
 #include "cluster/coordinator/cleanup/witnesses.h"
 #include "cluster/coordinator/core/context.h"
 #include "runtime/base/task.h"
@@ -14,10 +12,16 @@ namespace eshuf {
 // content with those that then have the whole list.
 Task<> ExchangeRevocations(CoordinatorContext& coordinator);
 
-// For a removal or a drain, which may be the way out of the loss of most machines. If those cannot
-// record these revocations, the coordinators do.
-Task<> RecordDespiteSilence(CoordinatorContext& coordinator, std::set<std::string> hashes,
-                            Ending ending);
+// False only if this metadata has never been backed up, so that no restore can undo anything.
+Task<bool> MayHaveBackup(MetaStore& meta);
+
+// As ExchangeRevocations, for a removal or a drain. Those may be the way out of the loss of most
+// machines, so they need no witness where there is no backup.
+Task<> ConfirmRemovals(CoordinatorContext& coordinator);
+
+// Runs a request that ends something. If it finds nothing, an earlier one may have ended that
+// without being confirmed, and then this throws as ConfirmRemovals does.
+Task<HttpResponse> ConfirmingAbsence(CoordinatorContext& coordinator, Task<HttpResponse> request);
 
 // As ExchangeRevocations, however long it takes. Afterwards the catalog's TokenTable has all that
 // the workers know. Throws as HearWitnesses does.

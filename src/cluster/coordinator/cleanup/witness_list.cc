@@ -1,13 +1,10 @@
 #include "cluster/coordinator/cleanup/witness_list.h"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
 #include <optional>
 #include <utility>
 #include <vector>
 
-#include "cluster/protocol/revocations.h"
 #include "cluster/protocol/revocations.pb.h"
 
 namespace eshuf {
@@ -116,22 +113,30 @@ Task<> AskAll(CoordinatorContext& coordinator, std::vector<Keeper>& keepers,
                             ForEach(fleet.host, keepers.size(), kAskedAtOnce, ask)));
 }
 
+std::set<std::string> MachinesAmong(const MachineOfWorker& workers, const auto& ids) {
+  std::set<std::string> machines;
+  for (const auto& [id, machine] : workers) {
+    if (ids.contains(id)) machines.insert(machine);
+  }
+  return machines;
+}
+
 // Applies the rule, and then stores `present` as the list that has been recorded.
 Task<> Settle(MetaStore& meta, const pb::Register& last, const pb::Register& present,
               const std::set<WorkerId>& recorded) {
   const MachineOfWorker workers = Listed(present);
-  std::set<std::string> machines;
-  for (const auto& [id, machine] : workers) {
-    if (recorded.contains(id)) machines.insert(machine);
-  }
+  const std::set<std::string> machines = MachinesAmong(workers, recorded);
   if (2 * machines.size() < MachinesOf(workers).size()) {
     throw Error(ErrorKind::kUnavailable,
                 "a restore could bring it back until half of the machines have recorded that, and "
                 "only {} have. The others do when they are back; drain any that are gone for good",
                 machines.size());
   }
-  const auto backups = co_await Read<pb::BackedUpWorkers>(meta, keys::kBackedUpWorkers);
-  RequireWitnessOfEachBackup(backups.record, workers, machines);
+  // The machines of any backup lead a restore to the last list, so most of that stand in for them.
+  if (2 * MachinesAmong(Listed(last), recorded).size() <= ClusterOf(last).machines) {
+    const auto backups = co_await Read<pb::BackedUpWorkers>(meta, keys::kBackedUpWorkers);
+    RequireWitnessOfEachBackup(backups.record, workers, machines);
+  }
   if (AreSame(last, present)) co_return;
   RequireWitnessOfEachBackup(WithBackup({}, ClusterOf(last)), workers, machines);
   const auto replace = [&](pb::Witnesses& list) { *list.mutable_present() = present; };
@@ -148,6 +153,7 @@ bool OthersCouldConfirm(const pb::Witnesses& list, const MachineOfWorker& heard)
   for (const auto& [id, machine] : present) {
     if (heard.contains(id)) others.erase(machine);
   }
+  if (2 * others.size() > MachinesOf(present).size()) return true;
   try {
     RequireWitnessOfEachBackup(backups, present, others);
     return true;
@@ -161,12 +167,43 @@ void RequireMostOfList(const pb::Witnesses& list, const MachineOfWorker& heard,
   if (!OthersCouldConfirm(list, heard)) return;
   const pb::Register& listed = list.present();
   former.workers = listed;
-  if (!former.recounted) former.machines = ClusterOf(listed).machines;
   MachineOfWorker counted = staying;
   for (const auto& [id, machine] : Listed(listed)) {
     if (heard.contains(id)) counted[id] = machine;
   }
+  const uint64_t all = ClusterOf(listed).machines;
+  if (!former.recounted) former.machines = all;
+  // Those that the operator's count leaves out may have been all but one of those that knew.
+  former.needs_all = 2 * MachinesAmong(Listed(listed), heard).size() <= all;
   RequireMostMachines(counted, former);
+}
+
+// A machine that was given up while it was off does not know so. Coordinators do, since some were
+// up at every change, but a single folder may have come back old.
+bool MayAllBeOutdated(const std::vector<Keeper>& keepers) {
+  size_t coordinators = 0;
+  size_t with_lists = 0;
+  for (const Keeper& keeper : keepers) {
+    if (!keeper.answer) continue;
+    if (keeper.answer->ran_since()) return false;
+    if (!keeper.is_coordinator()) continue;
+    ++coordinators;
+    if (keeper.answer->has_witnesses()) ++with_lists;
+  }
+  return with_lists < 2 || 2 * with_lists <= coordinators;
+}
+
+void RequireWholeList(const pb::Witnesses& list, const MachineOfWorker& heard) {
+  const MachineOfWorker listed = Listed(list.present());
+  std::set<std::string> absent = MachinesOf(listed);
+  for (const std::string& machine : MachinesOf(heard)) absent.erase(machine);
+  for (const std::string& machine : MachinesAmong(listed, heard)) absent.erase(machine);
+  if (absent.empty()) return;
+  throw Error(ErrorKind::kUnavailable,
+              "{} more machine(s), such as {}, must answer: all the others have been off, and "
+              "cannot tell whether the cluster went on without them. If none of the others was "
+              "drained or forgotten while it was off, restore with --machines {}",
+              absent.size(), *absent.begin(), MachinesOf(listed).size());
 }
 
 }  // namespace
@@ -218,73 +255,24 @@ Task<> RequireWitnesses(CoordinatorContext& coordinator, std::set<WorkerId> reco
   }
 }
 
-Task<> EntrustToCoordinators(CoordinatorContext& coordinator, std::set<std::string> hashes,
-                             Ending ending) {
-  MetaStore& meta = coordinator.catalog.meta;
-  if (!co_await IsInUse(meta)) {
-    throw Error(ErrorKind::kUnavailable, "too few machines answer to record that for a restore");
-  }
-  const auto add = [&](pb::Witnesses& list) {
-    hashes.merge(SplitTokenHashes(list.hashes()));
-    list.set_hashes(fmt::to_string(fmt::join(hashes, "")));
-  };
-  pb::Witnesses list = co_await Change<pb::Witnesses>(meta, keys::kWitnesses, add);
-  *list.mutable_present() = co_await Present(coordinator.fleet.roster);
-  std::vector<Keeper> keepers = co_await LiveKeepers(coordinator);
-  co_await AskAll(coordinator, keepers, &list);
-  const auto is_witness = [](const Keeper& one) { return !one.is_coordinator() && one.answer; };
-  if (ending == Ending::kRemoval && !list.present().workers().empty() &&
-      std::ranges::none_of(keepers, is_witness)) {
-    throw Error(ErrorKind::kUnavailable,
-                "it is removed, but a restore could bring it back until a worker has recorded "
-                "that, and none answers");
-  }
-  std::erase_if(keepers, std::not_fn(&Keeper::is_coordinator));
-  const size_t all = keepers.size();
-  if (2 * std::erase_if(keepers, [](const Keeper& keeper) { return !keeper.answer; }) > all) {
-    throw Error(ErrorKind::kUnavailable,
-                "that has taken effect, but a restore could undo it until half of the machines, or "
-                "half of the coordinators, have recorded it");
-  }
-}
-
-Task<std::set<std::string>> ReadEntrusted(MetaStore& meta) {
-  co_return SplitTokenHashes((co_await Read<pb::Witnesses>(meta, keys::kWitnesses))->hashes());
-}
-
-Task<> DropEntrusted(MetaStore& meta, const std::set<std::string>& hashes) {
-  const auto drop = [&](pb::Witnesses& list) {
-    if (SplitTokenHashes(list.hashes()) == hashes) list.clear_hashes();
-  };
-  co_await Change<pb::Witnesses>(meta, keys::kWitnesses, drop);
-}
-
-Task<std::set<std::string>> HearWitnesses(CoordinatorContext& coordinator,
-                                          const std::set<WorkerId>& answered,
-                                          FormerCluster former) {
+Task<> HearWitnesses(CoordinatorContext& coordinator, const std::set<WorkerId>& answered,
+                     FormerCluster former) {
   std::vector<Keeper> keepers = co_await LiveKeepers(coordinator);
   co_await AskAll(coordinator, keepers, nullptr);
   MachineOfWorker heard;
   MachineOfWorker staying;  // Without those that know themselves to be drained.
   std::map<std::string, pb::Witnesses> lists;
-  std::set<std::string> hashes;
-  int coordinators_ahead = 0;  // Those that have a list, less the others.
   for (const Keeper& keeper : keepers) {
     const pb::KeptWitnesses kept = keeper.answer.value_or(pb::KeptWitnesses());
     const pb::Register& listed = kept.witnesses().present();
-    if (!listed.workers().empty()) lists.emplace(kept.SerializeAsString(), kept.witnesses());
-    hashes.merge(SplitTokenHashes(kept.witnesses().hashes()));
-    if (keeper.is_coordinator()) coordinators_ahead += kept.has_witnesses() ? 1 : -1;
+    if (!listed.workers().empty())
+      lists.emplace(kept.witnesses().SerializeAsString(), kept.witnesses());
     if (!keeper.answer || !answered.contains(keeper.worker())) continue;
     heard.emplace(keeper.worker(), keeper.machine);
     if (listed.workers().empty() || Listed(listed).contains(keeper.worker())) {
       staying.emplace(keeper.worker(), keeper.machine);
     }
   }
-  // A backup of 0.3.0 or earlier left no note, and is restored by the rule of its time.
-  const bool is_noted =
-      std::ranges::any_of(lists, [](const auto& each) { return !each.second.backups().empty(); });
-  former.needs_all = is_noted && coordinators_ahead <= 0 && !former.recounted;
   FormerCluster backup = former;
   if (backup.workers.workers().empty()) {
     backup.machines = std::max<uint64_t>(backup.machines, coordinator.fleet.roster.Machines());
@@ -292,9 +280,21 @@ Task<std::set<std::string>> HearWitnesses(CoordinatorContext& coordinator,
     for (const auto& [bytes, list] : lists) backup.workers.MergeFrom(list.present());
   }
   RequireMostMachines(heard, backup);
-  if (former.provisional) co_return hashes;
+  if (former.provisional) co_return;
   for (const auto& [bytes, list] : lists) RequireMostOfList(list, heard, staying, former);
-  co_return hashes;
+  if (former.recounted || !MayAllBeOutdated(keepers)) co_return;
+  for (const auto& [bytes, list] : lists) RequireWholeList(list, heard);
+}
+
+Task<std::map<WorkerId, size_t>> CountListings(CoordinatorContext& coordinator) {
+  std::vector<Keeper> keepers = co_await LiveKeepers(coordinator);
+  co_await AskAll(coordinator, keepers, nullptr);
+  std::map<WorkerId, size_t> listings;
+  for (const Keeper& keeper : keepers) {
+    if (!keeper.answer) continue;
+    for (const auto& [id, machine] : Listed(keeper.answer->witnesses().present())) ++listings[id];
+  }
+  co_return listings;
 }
 
 Task<> WitnessHerald::CatchUp(CoordinatorContext& coordinator) {

@@ -27,19 +27,13 @@ Task<> NoteBackup(MetaStore& meta, const FormerCluster& backup);
 // hear one of these workers.
 Task<> RequireWitnesses(CoordinatorContext& coordinator, std::set<WorkerId> recorded);
 
-// Adds the revocations to the list on the disks. Throws kUnavailable unless most coordinators have
-// recorded that.
-Task<> EntrustToCoordinators(CoordinatorContext& coordinator, std::set<std::string> hashes,
-                             Ending ending);
-
-// The revocations in the list, and how to take out those that RequireWitnesses has confirmed.
-Task<std::set<std::string>> ReadEntrusted(MetaStore& meta);
-Task<> DropEntrusted(MetaStore& meta, const std::set<std::string>& hashes);
-
 // For a restore. Throws kUnavailable unless these workers are enough for the backup, and for each
-// list that they and the coordinators keep. Returns the revocations in those lists.
-Task<std::set<std::string>> HearWitnesses(CoordinatorContext& coordinator,
-                                          const std::set<WorkerId>& answered, FormerCluster former);
+// list that they and the coordinators keep.
+Task<> HearWitnesses(CoordinatorContext& coordinator, const std::set<WorkerId>& answered,
+                     FormerCluster former);
+
+// On how many of the disks that answer each worker is listed.
+Task<std::map<WorkerId, size_t>> CountListings(CoordinatorContext& coordinator);
 
 // Tells each process that has started, or has missed a change of the list.
 class WitnessHerald {

@@ -18,15 +18,11 @@ using MachineOfWorker = std::map<WorkerId, std::string>;
 MachineOfWorker Listed(const pb::Register& workers);
 std::set<std::string> MachinesOf(const MachineOfWorker& workers);
 
-// A coordinator's folder may be lost together with the metadata, so a dataset's removal needs some
-// worker to record it. A drain, or the end of a job, must also work when no worker is left.
-enum class Ending : uint8_t { kRemoval, kWayOut };
-
 // What a backup says of the cluster before its metadata was lost. One of 0.2.0 says nothing.
 struct FormerCluster {
   uint64_t machines = 0;
   bool recounted = false;    // `machines` is the operator's count, with any that joined later.
-  bool needs_all = false;    // No coordinator can say what only a few machines have recorded.
+  bool needs_all = false;    // Most of `machines` are not enough.
   bool provisional = false;  // The catalog stays shut, and a later step hears the rest.
   pb::Register workers;
 };
