@@ -6,6 +6,8 @@
 
 **Cause.** A load's check leaves out higher parts and later uploads, so that two loads never refuse each other. It expects those to be refused at their next renewal, which a killed one never makes.
 
-**Fix.** None has been tried yet.
+**Fix.** The write that records a part also ends the later loads that no longer fit, as their next renewal would have. Counting them instead would let two loads refuse each other.
 
-**Test.** `test_no_load_passes_the_quota_beside_a_killed_one` is expected to fail.
+**Tests.** `test_no_load_passes_the_quota_beside_a_killed_one` and `test_a_later_load_that_fits_outlasts_an_earlier_one`.
+
+**Cost.** Such a killed load cannot be resumed.

@@ -16,11 +16,12 @@ are judged as before. A coded block must not claim fewer bytes than could have b
 **Not taken.** Counters in heartbeats would count a repeated load twice, and miss deletions. The bytes in each block's name would be
 exact, but are a new stored format.
 
-**Tests.** `test_a_load_that_reports_no_bytes_is_still_held_to_the_quota` in `tests/operating/test_teams.py`, and
+**Tests.** `test_a_load_that_reports_too_little_is_stopped_at_the_quota` in `tests/operating/test_teams.py`, and
 `CheckList.TakesOnlyWhatWorkersHaveSignedFor`.
 
 **Cost.** Such a renewal may wait 0.2 s. Workers open each file of the upload, for at most a fifth of the time.
 
-**Limits.** A load that reports nothing is refused at twice the room that is left. One that also lies to the workers is refused at twice
-the disk that honest records of one byte could take. Its last pass then still lasts for two minutes.
-`test_a_load_that_reports_no_bytes_is_stopped_at_the_quota` is expected to fail.
+**A second fix.** A load that reported nothing was still refused only at twice the room that was left. A count below half of the workers' sum cannot be true, so the whole sum is then charged.
+
+**Open.** A client that reports at least half is believed until its part ends, where it is refused. An exact count needs the names of all blocks from all workers at each renewal. One that also lies to the workers is refused at twice
+the disk that honest records of one byte could take. Its last pass then still lasts for two minutes. One case of the test is expected to fail.

@@ -15,5 +15,5 @@ unrecorded part once. Workers count by part: we had thought that blocks do not n
 
 **Cost.** A check lists the loads while the team has an upload.
 
-**Open.** A [mixture's estimate](quota-passed-by-estimate.md), and a [client that reports nothing](load-that-reports-no-bytes.md). Such a client can now also
+**Left for later.** A [mixture's estimate](quota-passed-by-estimate.md), and a [client that reports nothing](load-that-reports-no-bytes.md). Such a client can now also
 hide blocks under the number of a part that nobody loads.

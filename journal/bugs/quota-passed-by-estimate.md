@@ -10,7 +10,10 @@ fall on one side, and the team then stores 200 kB.
 **What was tried.** The write that commits a job checked the quota for whatever the job had beyond its estimate, and the job failed without room. That passed
 the test, and was taken back: it breaks the promise that a started job commits, and not only for such input, since any mixture may miss its estimate by a little.
 
-**Why it is open.** The other ways were only weighed. Charging the bound, which is the whole source, would refuse the ordinary validation set of a thousandth.
-Waiting at the commit for room would keep the job's disk space and its place from other teams. The true size counts from the commit on.
+Charging the bound, which is the whole source, would refuse the ordinary validation set of a thousandth. Waiting at the commit would keep the job's disk space and its place from other teams.
 
-**Test.** `test_a_holdout_of_equal_records_stays_within_the_quota` in `tests/open/test_open_caveats.py`, which is expected to fail.
+**Fix.** The commit checks the quota as in that attempt. Without room, the job stands aside as one does whose input is away, so it holds nothing, says what it waits for, and runs again once there is room.
+
+**Test.** `test_a_job_that_outgrows_its_estimate_waits_for_room`.
+
+**Cost.** Such a job is shuffled twice. A team's mixture that exceeds its estimate reads the team's record at its commit, and under a quota also its usage.

@@ -60,3 +60,49 @@ def test_a_part_that_fits_is_taken_beside_the_leftovers_of_another(start_cluster
         wait_until(lambda: requests() >= before + 3 or small.poll(), "the load has been renewed")
         refusal = small.communicate()[1]
     assert small.returncode == 0, refusal
+
+
+def test_no_load_passes_the_quota_beside_a_killed_one(start_cluster):
+    _, team = start(start_cluster, "62MB")
+    with team.start(*ADD, "--part=1/2", stdin=subprocess.PIPE) as load:
+        send(load, megabytes(60))
+        wait_until(lambda: stored_bytes(team) > 10e6, "the load counts")
+        load.kill()
+    team.run(*ADD, "--part=0/2", input=megabytes(60))
+    assert stored_bytes(team) == 60e6
+
+
+def test_a_later_load_that_fits_outlasts_an_earlier_one(start_cluster):
+    _, team = start(start_cluster, "62MB")
+    with team.start(*ADD, "--part=1/2", stdin=subprocess.PIPE) as load:
+        send(load, megabytes(60))
+        wait_until(lambda: stored_bytes(team) > 10e6, "the load counts")
+        team.run(*ADD, "--part=0/2", input=megabytes(2))
+        refusal = load.communicate()[1]
+    assert load.returncode == 0, refusal
+
+
+def test_a_job_that_outgrows_its_estimate_waits_for_room(start_cluster):
+    _, team = start(start_cluster, "160kB")
+    records = b"the same.\n" * 10_000
+    team.run("dataset", "add", "a", "-", input=records)
+
+    def outcome(*side):
+        job = team.json("submit", "a", "--holdout=0.5", "--holdout-by=content", *side)["job"]
+
+        def state():
+            status = team.json("status", job)
+            if "quota" in status.get("waiting_for", ""):
+                return "waits"
+            return "ended" in status and status["state"]
+
+        return wait_until(state, "it has been shuffled"), job
+
+    for side in [], ["--only-holdout"]:
+        state, job = outcome(*side)
+        assert stored_bytes(team) <= 160_000
+        if state == "waits":
+            break
+    team.cluster.run("team", "set", "a", "--max-stored=200kB")
+    team.run("wait", job)
+    assert team.run("cat", job) == records

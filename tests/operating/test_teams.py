@@ -342,14 +342,15 @@ def test_a_removed_dataset_counts_for_the_team_that_keeps_it(add_team, text):
 
 
 @contextlib.contextmanager
-def dropping_the_count(cluster, team, on_answer):
-    """The team's loads go through a proxy that says that they have sent nothing."""
+def dropping_the_count(cluster, team, on_answer, reported=0):
+    """The team's loads go through a proxy that says that they have sent only `reported` bytes."""
+    varint = bytes(reported >> shift & 0x7F | 0x80 for shift in range(0, 28, 7)) + b"\x00"
 
     class DropsTheCount(http.server.BaseHTTPRequestHandler):
         def do_POST(self):
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
             if self.path == "/v1/uploads":
-                body += b"\x28\x00"  # The last value of a field counts: bytes_sent is 0.
+                body += b"\x28" + varint  # The last value of the field bytes_sent counts.
             headers = dict(self.headers) | {"Content-Length": str(len(body))}
             headers.pop("content-length", None)
             link = http.client.HTTPConnection(cluster.url.removeprefix("http://"))
@@ -385,48 +386,36 @@ def block_bytes(cluster):
     return total
 
 
-@open_bug("the workers' bytes are halved, since faults may leave each block twice")
-def test_a_load_that_reports_no_bytes_is_stopped_at_the_quota(start_cluster):
+HALF = open_bug("half of the workers' bytes is believed, since faults may leave each block twice")
+
+
+@pytest.mark.parametrize(
+    ("quota", "held", "reported"),
+    [("1MB", 2e6, 0), ("60MB", 70e6, 0), pytest.param("60MB", 70e6, 55_000_000, marks=HALF)],
+)
+def test_a_load_that_reports_too_little_is_stopped_at_the_quota(
+    start_cluster, quota, held, reported
+):
     cluster = start_cluster(workers=1, coordinators=1)
-    team = Team(cluster, "a", cluster.json("team", "add", "a", "--max-stored", "60MB")["token"])
+    team = Team(cluster, "a", cluster.json("team", "add", "a", "--max-stored", quota)["token"])
     renewals = []
 
     def on_answer(path, status):
-        if path == "/v1/uploads" and (status == 429 or block_bytes(cluster) > 70_000_000):
+        if path == "/v1/uploads" and (status == 429 or block_bytes(cluster) > held):
             renewals.append(status)
 
     with (
-        dropping_the_count(cluster, team, on_answer),
+        dropping_the_count(cluster, team, on_answer, reported),
         team.start("dataset", "add", "d", "-", "--format=fixed:100", stdin=subprocess.PIPE) as load,
     ):
         with contextlib.suppress(BrokenPipeError):
-            load.stdin.write(b"x" * 1000 + os.urandom(100_000_000))
-            load.stdin.flush()
+            while block_bytes(cluster) <= held:
+                os.write(load.stdin.fileno(), b"x" * 1000 + os.urandom(499_000))
+                time.sleep(0.02)
         wait_until(lambda: 429 in renewals or len(renewals) >= 3, "the load has been judged")
         load.kill()
     with the_bug():
-        assert 429 in renewals
-
-
-def test_a_load_that_reports_no_bytes_is_still_held_to_the_quota(start_cluster):
-    cluster = start_cluster(workers=1, coordinators=1)
-    team = Team(cluster, "a", cluster.json("team", "add", "a", "--max-stored", "1MB")["token"])
-    renewals = []
-
-    def on_answer(path, status):
-        if path == "/v1/uploads" and (status == 429 or block_bytes(cluster) > 2_000_000):
-            renewals.append(status)
-
-    with (
-        dropping_the_count(cluster, team, on_answer),
-        team.start("dataset", "add", "d", "-", "--format=lines", stdin=subprocess.PIPE) as load,
-    ):
-        with contextlib.suppress(BrokenPipeError):
-            while len(renewals) < 3:
-                os.write(load.stdin.fileno(), os.urandom(50_000).hex().encode() + b"\n")
-                time.sleep(0.02)
-        load.kill()
-    assert 429 in renewals[:3]
+        assert 429 in renewals[:3]
 
 
 def test_a_load_that_is_refused_at_its_end_is_told_of_the_quota(start_cluster):

@@ -231,11 +231,14 @@ Task<> Datasets::TryWithinQuota(WaitingPart& waiting, const pb::TeamRecord& team
   Allowance allowance = co_await CheckQuota(*meta_, team, more, load);
   StoredDataset upload = co_await GetUpload(id);
   pb::PartTally tally = co_await TallyParts(*meta_, upload.record);
+  std::set<uint32_t> recorded;
   for (const WaitingPart* one : TakeBatch(waiting, allowance.spare_bytes)) {
+    recorded.insert(one->part->index());
     AddToTally(*one->part, tally);
     AddPart(id, *one->part, allowance.guard);
     AddEndOfLoad(*one->fence, allowance.guard);
   }
+  EndLoadsWithoutRoom(allowance, id, recorded);
   *upload.record.mutable_tally() = tally;
   AddReplacement(upload, allowance.guard);
   allowance.guard.deletes.push_back(keys::Of(keys::kUploads, id));
@@ -244,7 +247,7 @@ Task<> Datasets::TryWithinQuota(WaitingPart& waiting, const pb::TeamRecord& team
 
 // The first, and the waiting parts of its upload that fit beside it. Valid until the next wait.
 std::vector<const Datasets::WaitingPart*> Datasets::TakeBatch(const WaitingPart& first,
-                                                              uint64_t spare_bytes) {
+                                                              uint64_t& spare_bytes) {
   std::vector<const WaitingPart*> batch = {&first};
   std::set<uint32_t> indexes = {first.part->index()};
   size_t batch_bytes = first.part->ByteSizeLong();

@@ -110,7 +110,7 @@ class Datasets {
   Task<bool> HasPart(const StoredDataset& upload, const pb::PartRecord& part);
   Task<> RequireUnchanged(const std::optional<LoadFence>& fence);
   Task<> TryWithinQuota(WaitingPart& waiting, const pb::TeamRecord& team);
-  std::vector<const WaitingPart*> TakeBatch(const WaitingPart& first, uint64_t spare_bytes);
+  std::vector<const WaitingPart*> TakeBatch(const WaitingPart& first, uint64_t& spare_bytes);
   Task<std::optional<StoredDataset>> Named(std::string team, std::string name);
   Task<StoredDataset> GetUpload(OwnerId id);
   Task<bool> TakeOver(OwnerId id, uint64_t incarnation, MetaTransaction fence);

@@ -80,7 +80,9 @@ Task<std::vector<ListedLoad>> ListLoads(MetaStore& meta) {
 }
 
 Error LoadEnded() {
-  return {ErrorKind::kNotFound, "the load was silent for too long, and was given up: run it again"};
+  return {ErrorKind::kNotFound,
+          "the load was silent for too long, or an earlier one took the rest of the quota, and it "
+          "was given up: run it again"};
 }
 
 }  // namespace eshuf

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 #include <set>
+#include <span>
 #include <sstream>
 #include <tuple>
 #include <utility>
@@ -38,13 +39,22 @@ Task<pb::PartTally> TallyParts(MetaStore& meta, pb::DatasetRecord upload) {
 
 namespace {
 
+// By one transaction.
+constexpr size_t kLoadsEndedMax = MetaTransaction::kOperationsMax - (2 * kBatchEntries);
+
 // Which loads a sum counts.
 struct LoadView {
   std::optional<Load> asker;
   // A killed load is listed for a while after another has recorded its part. Telling that takes a
   // listing of the parts, so a sum that may be too high comes first.
   bool exact = true;
+  Allowance* allowance = nullptr;  // Is told of the loads.
 };
+
+// A part that is sent twice counts once.
+uint64_t BytesOfPart(std::span<const ListedLoad> loads) {
+  return loads.empty() ? 0 : std::ranges::max(loads, {}, &ListedLoad::bytes_sent).bytes_sent;
+}
 
 // Adds up teams' usage: first that of the datasets, and then that of the jobs.
 class UsageSum {
@@ -80,32 +90,53 @@ class UsageSum {
       const pb::PartTally tally = co_await TallyParts(meta, upload);
       usages_[upload.team()].stored_bytes += tally.stored_bytes();
     }
-    std::map<OwnerId, std::map<uint64_t, uint64_t>> sent;  // A part that is sent twice counts once.
-    for (const auto& [load, bytes, fence] : co_await ListLoads(meta)) {
-      if (bytes == 0 || !uploads_.contains(load.upload) || !Counts(load, view.asker)) continue;
-      sent[load.upload][load.part] = std::max(sent[load.upload][load.part], bytes);
-    }
-    for (auto& [id, parts] : sent) {
-      if (view.exact) {
-        const MetaListing recorded = co_await meta.List(keys::Under(keys::kParts, id), 0);
-        for (const MetaEntry& part : recorded.entries) parts.erase(StoredId(part.key));
+    for (auto& [place, loads] : co_await LoadsByPart(meta, view.exact)) {
+      const auto uncounted = std::ranges::partition(
+          loads, [&](const ListedLoad& one) { return Counts(one.load, view.asker); });
+      const uint64_t bytes = BytesOfPart({loads.begin(), uncounted.begin()});
+      Usage& usage = usages_[uploads_.at(std::get<OwnerId>(place)).team()];
+      usage.stored_bytes += bytes;
+      usage.loading_bytes += bytes;
+      if (!view.asker || !uploads_.contains(view.asker->upload) || place == PlaceOf(*view.asker)) {
+        continue;
       }
-      Usage& usage = usages_[uploads_.at(id).team()];
-      for (const auto& [part, bytes] : parts) {
-        usage.stored_bytes += bytes;
-        usage.loading_bytes += bytes;
-      }
+      const Load& load = loads.front().load;
+      if (load.upload == view.asker->upload) view.allowance->counted[load.part] = bytes;
+      for (ListedLoad& one : uncounted) one.bytes_sent -= std::min(one.bytes_sent, bytes);
+      if (!uncounted.empty())
+        view.allowance->later.emplace_back(uncounted.begin(), uncounted.end());
     }
     co_return std::move(usages_);
   }
 
  private:
+  using Place = std::tuple<int64_t, OwnerId, uint32_t>;
+
+  [[nodiscard]] Place PlaceOf(const Load& load) const {
+    return {uploads_.at(load.upload).created(), load.upload, load.part};
+  }
+
+  Task<std::map<Place, std::vector<ListedLoad>>> LoadsByPart(MetaStore& meta, bool exact) const {
+    std::map<Place, std::vector<ListedLoad>> parts;
+    std::set<OwnerId> uploads;
+    for (ListedLoad& listed : co_await ListLoads(meta)) {
+      if (listed.bytes_sent == 0 || !uploads_.contains(listed.load.upload)) continue;
+      if (exact) uploads.insert(listed.load.upload);
+      const Place place = PlaceOf(listed.load);
+      parts[place].push_back(std::move(listed));
+    }
+    for (const OwnerId id : uploads) {
+      const MetaListing recorded = co_await meta.List(keys::Under(keys::kParts, id), 0);
+      for (const MetaEntry& part : recorded.entries) {
+        parts.erase(PlaceOf({.upload = id, .part = static_cast<uint32_t>(StoredId(part.key))}));
+      }
+    }
+    co_return parts;
+  }
+
   [[nodiscard]] bool Counts(const Load& load, const std::optional<Load>& asker) const {
     if (!asker || !uploads_.contains(asker->upload)) return true;
-    const auto place = [this](const Load& of) {
-      return std::tuple(uploads_.at(of.upload).created(), of.upload, of.part);
-    };
-    return load.paused() ? place(load) != place(*asker) : place(load) < place(*asker);
+    return load.paused() ? PlaceOf(load) != PlaceOf(*asker) : PlaceOf(load) < PlaceOf(*asker);
   }
 
   std::map<std::string, Usage> usages_;
@@ -152,12 +183,19 @@ Task<Usage> Measure(MetaStore& meta, std::string team, LoadView view) {
 }
 
 Task<Usage> RequireRoom(MetaStore& meta, const pb::TeamRecord& team, Usage more,
-                        std::optional<Load> load = {}) {
-  for (LoadView view{.asker = load, .exact = false};; view.exact = true) {
+                        LoadView view = {}) {
+  for (view.exact = false;; view.exact = true) {
+    if (view.allowance != nullptr) *view.allowance = {};
     const Usage usage = co_await Measure(meta, team.name(), view);
-    const std::optional<Error> refusal = Refusal(team, usage, more);
-    if (!refusal) co_return usage;
-    if (view.exact || usage.loading_bytes == 0) throw Error(*refusal);
+    if (const std::optional<Error> refusal = Refusal(team, usage, more)) {
+      if (view.exact || usage.loading_bytes == 0) throw Error(*refusal);
+      continue;
+    }
+    if (view.exact || view.allowance == nullptr) co_return usage;
+    Usage all = usage;
+    for (const std::vector<ListedLoad>& part : view.allowance->later)
+      all.stored_bytes += BytesOfPart(part);
+    if (!Refusal(team, all, more)) co_return usage;
   }
 }
 
@@ -183,11 +221,29 @@ Task<Allowance> CheckQuota(MetaStore& meta, pb::TeamRecord team, Usage more,
                            std::optional<Load> load) {
   if (!HasQuota(team)) co_return Allowance{};
   const MetaEntry last_growth = co_await LastGrowth(meta, team);
-  const uint64_t stored_bytes =
-      (co_await RequireRoom(meta, team, more, load)).stored_bytes + more.stored_bytes;
-  co_return Allowance{
-      .guard = Guard(last_growth, ""),
-      .spare_bytes = team.stored_bytes_max() == 0 ? 0 : team.stored_bytes_max() - stored_bytes};
+  Allowance allowance;
+  const LoadView view{.asker = load, .allowance = &allowance};
+  const Usage usage = co_await RequireRoom(meta, team, more, view);
+  allowance.guard = Guard(last_growth, "");
+  if (team.stored_bytes_max() != 0) {
+    allowance.spare_bytes = team.stored_bytes_max() - usage.stored_bytes - more.stored_bytes;
+  }
+  co_return allowance;
+}
+
+void EndLoadsWithoutRoom(Allowance& allowance, OwnerId upload, const std::set<uint32_t>& recorded) {
+  for (const uint32_t part : recorded) allowance.spare_bytes += allowance.counted[part];
+  for (const std::vector<ListedLoad>& part : allowance.later) {
+    if (part.front().load.upload == upload && recorded.contains(part.front().load.part)) continue;
+    if (BytesOfPart(part) <= allowance.spare_bytes) {
+      allowance.spare_bytes -= BytesOfPart(part);
+      continue;
+    }
+    for (const ListedLoad& one : part) {
+      if (allowance.guard.deletes.size() == kLoadsEndedMax) return;
+      allowance.guard.deletes.push_back(one.fence.key);
+    }
+  }
 }
 
 // Usage falls without a change to the note, so the note can only allow, and never refuse.

@@ -4,7 +4,9 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
+#include <vector>
 
 #include "cluster/coordinator/catalog/loads.h"
 #include "cluster/coordinator/catalog/records.h"
@@ -23,6 +25,8 @@ struct Usage {
 struct Allowance {
   MetaTransaction guard;     // The beginning of a transaction that fails if the team has grown.
   uint64_t spare_bytes = 0;  // What a quota of bytes leaves besides.
+  std::vector<std::vector<ListedLoad>> later;  // The loads that did not count, by part, in order.
+  std::map<uint32_t, uint64_t> counted;  // The bytes of those of its upload that did, by part.
 };
 
 // What a dataset or a part counts for.
@@ -42,7 +46,11 @@ Task<std::map<std::string, Usage>> MeasureUsageOfAll(Catalog& catalog);
 Task<Allowance> CheckQuota(MetaStore& meta, pb::TeamRecord team, Usage more,
                            std::optional<Load> load = {});
 
-// The same, for growth by exactly `more`. Its guard records the usage with that growth, and
+// Has the guard end the later loads that no longer fit. Their next renewal would be refused, but
+// one that was killed never makes it. `recorded` are the parts of `upload` that the guard records.
+void EndLoadsWithoutRoom(Allowance& allowance, OwnerId upload, const std::set<uint32_t>& recorded);
+
+// As CheckQuota, for growth by exactly `more`. Its guard records the usage with that growth, and
 // checks in the same second start from there, so that a burst does not read the team's records each
 // time.
 Task<MetaTransaction> CheckQuotaForJob(MetaStore& meta, pb::TeamRecord team, Usage more,

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/coordinator/catalog/quota.h"
 #include "cluster/coordinator/core/holdings/search.h"
 #include "cluster/coordinator/core/withdrawn_roots.h"
 #include "cluster/coordinator/fleet/absentees.h"
@@ -89,7 +90,16 @@ Task<std::optional<pb::AwaitedInput>> FindAwaitedIndex(CoordinatorContext& coord
   co_return std::nullopt;
 }
 
+Task<MetaTransaction> RequireQuota(Catalog& catalog, pb::AwaitedInput::Quota need) {
+  const StoredTeam team = co_await catalog.teams.Get(need.team());
+  const Usage more{.stored_bytes = need.more_bytes()};
+  co_return (co_await CheckQuota(catalog.meta, team.record, more)).guard;
+}
+
 Task<bool> IsStillAway(CoordinatorContext& coordinator, const pb::AwaitedInput& awaited) {
+  if (awaited.has_quota()) {
+    co_return !(co_await Try(RequireQuota(coordinator.catalog, awaited.quota()))).ok();
+  }
   const Fleet fleet = coordinator.fleet;
   const StoredDataset dataset =
       co_await coordinator.catalog.datasets.Get(OwnerId(awaited.dataset_id()));

@@ -15,6 +15,9 @@ namespace eshuf {
 Task<std::optional<pb::AwaitedInput>> FindAwaitedIndex(CoordinatorContext& coordinator,
                                                        const pb::JobRecord& job);
 
+// The guard of CheckQuota. Throws kExhausted if the team has no room.
+Task<MetaTransaction> RequireQuota(Catalog& catalog, pb::AwaitedInput::Quota need);
+
 // Whether it is out of reach and may come back. Throws kUnavailable if that cannot be told just
 // now.
 Task<bool> IsStillAway(CoordinatorContext& coordinator, const pb::AwaitedInput& awaited);

@@ -291,14 +291,32 @@ class JobDriver {
     co_await Store(end);
   }
 
+  // For what the epoch has beyond its estimate. Without room it throws, and the job stands aside.
+  Task<MetaTransaction> ChargeExcess(uint64_t bytes) {
+    if (bytes <= job_.bytes() || job_.team() == kAdminTeam) co_return MetaTransaction();
+    pb::AwaitedInput awaited;
+    pb::AwaitedInput::Quota& need = *awaited.mutable_quota();
+    need.set_team(job_.team());
+    need.set_job(job_.id());
+    need.set_more_bytes(bytes - job_.bytes());
+    Result<MetaTransaction> guard = co_await Try(RequireQuota(coordinator_->catalog, need));
+    if (guard.Is(ErrorKind::kExhausted)) {
+      awaited.set_what(fmt::format("room for more than its estimate: {}", guard.error().what()));
+      progress_->awaited = awaited;
+    }
+    co_return std::move(guard.value());
+  }
+
   // A commit throws kDenied if a right that the job needs has been withdrawn.
   Task<std::optional<StoredJob>> Update(StoredJob changed) {
     Catalog& catalog = coordinator_->catalog;
-    MetaTransaction rights;
+    MetaTransaction guard;
     if (changed->state() == Record::COMMITTED) {
-      rights.conditions = co_await RequireRights(catalog.meta, job_);
+      const auto rights = co_await RequireRights(catalog.meta, job_);
+      guard = co_await ChargeExcess(changed->bytes());
+      guard.conditions.insert(guard.conditions.end(), rights.begin(), rights.end());
     }
-    co_return co_await catalog.jobs.Update(std::move(changed), std::move(rights));
+    co_return co_await catalog.jobs.Update(std::move(changed), std::move(guard));
   }
 
   // Changes the job unless it is no longer this coordinator's to change. A write without an answer
@@ -310,8 +328,10 @@ class JobDriver {
            stored_->record.driver() == presence_->self()) {
       StoredJob changed = *stored_;
       change(changed.record);
+      const bool commits = changed->state() == Record::COMMITTED;
       auto updated = co_await Try(Update(std::move(changed)));
-      if (updated.Is(ErrorKind::kDenied)) throw Error(updated.error());
+      const bool lacks_quota = commits && updated.Is(ErrorKind::kExhausted) && progress_->awaited;
+      if (updated.Is(ErrorKind::kDenied) || lacks_quota) throw Error(updated.error());
       if (updated.ok() && updated.value()) {
         stored_ = updated.value();
         co_return;

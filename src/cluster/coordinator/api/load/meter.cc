@@ -22,7 +22,7 @@ constexpr Duration kPauseMax = 30s;
 
 // For surplus copies, and for the lists and checksums of a tiny upload.
 constexpr uint64_t kSlackFactor = 2;
-constexpr uint64_t kSlackBytes = 64 * kKiB;
+constexpr uint64_t kSlackBytes = 128 * kKiB;
 
 // `bytes` is by part.
 Task<> AddWorker(RpcClient& rpc, pb::Peer worker, pb::CountLoaded request,
@@ -41,7 +41,7 @@ Task<> AddWorker(RpcClient& rpc, pb::Peer worker, pb::CountLoaded request,
 
 }  // namespace
 
-Task<uint64_t> UploadMeter::BytesAtLeast(Load load, uint32_t parts) {
+Task<uint64_t> UploadMeter::BytesToCharge(Load load, uint32_t parts, uint64_t reported) {
   const OwnerId upload = load.upload;
   Host& host = coordinator_->host;
   std::erase_if(readings_, [&](const auto& entry) {
@@ -56,7 +56,8 @@ Task<uint64_t> UploadMeter::BytesAtLeast(Load load, uint32_t parts) {
     co_await WaitAtMost(host, counted_, kWaitMax);
   }
   const Gain& gain = readings_[upload].loads[key];
-  co_return gain.last - gain.first.value_or(0);
+  const uint64_t gained = gain.last - gain.first.value_or(0);
+  co_return gained / kSlackFactor > reported ? gained : reported;
 }
 
 Task<> UploadMeter::Count(OwnerId upload, uint32_t parts) {
@@ -75,8 +76,7 @@ Task<> UploadMeter::Count(OwnerId upload, uint32_t parts) {
   request.set_parts(parts);
   co_await ForEach(host, workers.size(), kAskedAtOnce,
                    [&](size_t i) { return AddWorker(fleet.rpc, workers[i], request, bytes); });
-  const uint64_t copies =
-      kSlackFactor * fleet.roster.CopiesOwed(coordinator_->options.DocumentCopies());
+  const uint64_t copies = fleet.roster.CopiesOwed(coordinator_->options.DocumentCopies());
   const Duration pause =
       (kPauseForEachWorker * workers.size()) + (kPauseForTimeTaken * (host.Now() - began));
   Reading& reading = readings_[upload];

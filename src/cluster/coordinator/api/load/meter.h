@@ -18,10 +18,11 @@ class UploadMeter {
   explicit UploadMeter(CoordinatorContext& coordinator)
       : coordinator_(&coordinator), countings_(coordinator.host) {}
 
-  // The bytes of records that the load's part has gained at least, from its first count during this
-  // load to its last. It begins the next if one is due, and waits a moment for that. Blocks that
-  // faults have left twice are allowed for. What earlier loads have left is the healer's to delete.
-  Task<uint64_t> BytesAtLeast(Load load, uint32_t parts);
+  // What the client has `reported`, unless the load's part has gained too much for that, even if
+  // faults have left each block twice. Then it is that gain, from the first count during this load
+  // to the last. This begins the next if one is due, and waits a moment for that. What earlier
+  // loads have left is the healer's to delete.
+  Task<uint64_t> BytesToCharge(Load load, uint32_t parts, uint64_t reported);
 
  private:
   struct Gain {

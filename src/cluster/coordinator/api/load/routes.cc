@@ -81,12 +81,10 @@ Task<> RenewLoad(Catalog& catalog, UploadMeter& meter, const pb::TeamRecord& tea
   co_await catalog.datasets.KeepAlive(load.upload);
   uint64_t bytes = request.bytes_sent();
   const bool has_quota = team.stored_bytes_max() != 0;
-  if (has_quota) bytes = std::max(bytes, co_await meter.BytesAtLeast(load, upload->parts()));
-  if (co_await catalog.loads.Renew(load, bytes, has_quota)) {
-    co_await RequireRoom(catalog, team, load, bytes);
-  } else if (!co_await catalog.datasets.Part(load.upload, load.part)) {
-    throw LoadEnded();
-  }
+  if (has_quota) bytes = co_await meter.BytesToCharge(load, upload->parts(), bytes);
+  const bool goes_on = co_await catalog.loads.Renew(load, bytes, has_quota);
+  co_await RequireRoom(catalog, team, load, bytes);
+  if (!goes_on && !co_await catalog.datasets.Part(load.upload, load.part)) throw LoadEnded();
 }
 
 // Of the same part. One that was killed is listed for a while yet, and keeps its blocks.
@@ -117,7 +115,7 @@ Task<HttpResponse> GrantUpload(CoordinatorContext& coordinator, UploadMeter& met
     co_await coordinator.catalog.loads.Begin(LoadOf(upload, request));
     // The load's count begins before it can store anything.
     if (call.caller.team.stored_bytes_max() != 0) {
-      co_await meter.BytesAtLeast(LoadOf(upload, request), upload->parts());
+      co_await meter.BytesToCharge(LoadOf(upload, request), upload->parts(), 0);
     }
   }
   co_await roster.DrainsKnown();
