@@ -6,6 +6,6 @@
 
 **Cause.** Backups are compared by the ids and states of datasets, and not by their contents.
 
-**Fix.** None has been tried yet. Comparing fingerprints should do.
+**Fix.** The fingerprints of their parts are compared too.
 
-**Test.** `test_a_backup_replaces_none_with_other_records` is expected to fail.
+**Test.** `test_a_backup_replaces_none_with_other_records`.

@@ -6,7 +6,9 @@
 
 **Cause.** The upgrade replaces the typed root by the real one, which withdraws the typed one, and a restore brings back nothing that was withdrawn.
 
-**Why it is open.** If the typed root were not withdrawn, a restore would bring it back even after the real one was. And the typed root admits
-nothing, so the administrator has to give the real path either way. The manual now says so.
+**Fix.** The upgrade also revokes a hash of the typed and the real path together, and gives the real root the id 0. A restore resolves the typed root again, and takes the result only if it finds that hash.
+So a link that has changed since moves no root, and a withdrawal of the real root holds. We had thought that hashes could not carry a path, but they need only confirm one.
 
-**Test.** `test_a_backup_from_before_the_upgrade_keeps_a_linked_root` in `tests/open/test_open_restores.py`, which is expected to fail.
+**Test.** `tests/faults/test_restored_roots.py`.
+
+**Limits.** An upgrade by 0.3.0 or 0.4.0 left no such hash, so give those roots again.

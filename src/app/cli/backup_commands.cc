@@ -49,10 +49,10 @@ fs::path TargetOf(const std::string& file) {
 class Knowledge {
  public:
   void Add(const std::string& key, const std::string& digits) {
-    if (key.starts_with(keys::kParts)) parts_.insert(key);
     const auto is_under = [&](std::string_view prefix) { return key.starts_with(prefix); };
-    if (std::ranges::none_of(std::array{keys::kTokens, keys::kOwners, keys::kDatasets, keys::kJobs},
-                             is_under)) {
+    if (std::ranges::none_of(
+            std::array{keys::kTokens, keys::kOwners, keys::kDatasets, keys::kParts, keys::kJobs},
+            is_under)) {
       return;
     }
     std::string value;
@@ -67,6 +67,8 @@ class Knowledge {
       if (!dataset.ParseFromString(value)) return;
       if (dataset.state() == pb::DatasetRecord::READY) whole_.insert(dataset.id());
       if (dataset.state() == pb::DatasetRecord::UPLOADING) unfinished_.insert(dataset.id());
+    } else if (pb::PartRecord part; is_under(keys::kParts)) {
+      if (part.ParseFromString(value)) parts_[key] = Sha256(part.fingerprint());
     } else if (pb::JobRecord job; is_under(keys::kJobs)) {
       if (!job.ParseFromString(value)) return;
       if (job.state() == pb::JobRecord::COMMITTED) whole_.insert(job.id());
@@ -91,9 +93,10 @@ class Knowledge {
   // Loads and jobs never go back, unless an older backup was restored.
   [[nodiscard]] bool HasForgottenProgress(const Knowledge& earlier) const {
     const auto was_whole = [&](uint64_t id) { return earlier.whole_.contains(id); };
-    const auto is_missing = [&](const std::string& part) {
-      return unfinished_.contains(StoredId(part.substr(0, part.rfind('/')))) &&
-             !parts_.contains(part);
+    const auto is_missing = [&](const auto& part) {
+      const auto& [key, records] = part;
+      if (parts_.contains(key)) return parts_.at(key) != records;
+      return unfinished_.contains(StoredId(key.substr(0, key.rfind('/'))));
     };
     return std::ranges::any_of(unfinished_, was_whole) ||
            std::ranges::any_of(earlier.parts_, is_missing);
@@ -116,7 +119,7 @@ class Knowledge {
   MetaListing owners_;
   std::set<uint64_t> whole_;  // Datasets and jobs. So is the next.
   std::set<uint64_t> unfinished_;
-  std::set<std::string> parts_;  // By key.
+  std::map<std::string, std::string> parts_;  // By key, a hash of each one's fingerprint.
 };
 
 void RequireReplaceable(const fs::path& target, const Knowledge& later, const std::string& file) {

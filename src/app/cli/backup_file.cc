@@ -1,6 +1,8 @@
 #include "app/cli/backup_file.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -14,7 +16,27 @@
 
 namespace eshuf {
 
+namespace {
+
 using Json = nlohmann::json;
+
+// A draft is locked while its writer lives. Those that cannot be listed, locked or removed stay.
+void RemoveDeadDrafts(const std::filesystem::path& path) {
+  const std::string stem = '.' + path.filename().string();
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator(path.parent_path(), ignored)) {
+    const std::filesystem::path& draft = entry.path();
+    if (draft.extension() != ".draft" || draft.stem().stem() != stem) continue;
+    try {
+      const posix::OpenFile file(draft, O_WRONLY | O_NONBLOCK);
+      if (flock(file.get(), LOCK_EX | LOCK_NB) == 0) std::filesystem::remove(draft, ignored);
+    } catch (const Error&) {
+      continue;
+    }
+  }
+}
+
+}  // namespace
 
 std::string EntriesChecksum::Add(const Json& entry) {
   if (count_ == 0) hash_.Add("[");
@@ -31,8 +53,13 @@ std::string EntriesChecksum::Take() {
 BackupWriter::BackupWriter(const std::filesystem::path& path)
     : folder_(OpenRealDisk(path.parent_path())),
       name_(path.filename()),
-      draft_path_(path.parent_path() / fmt::format(".{}.{}.draft", name_, getpid())),
-      draft_(folder_->Create(draft_path_.filename())) {}
+      draft_path_(path.parent_path() / fmt::format(".{}.{}.draft", name_, getpid())) {
+  RemoveDeadDrafts(path);
+  do {  // Another backup may take it for dead until it is locked.
+    flock(lock_.emplace(draft_path_, O_WRONLY | O_CREAT).get(), LOCK_EX);
+  } while (lock_->Status().st_nlink == 0);
+  draft_ = folder_->Create(draft_path_.filename());
+}
 
 void BackupWriter::RemoveDraft() const {
   std::error_code ignored;

@@ -12,6 +12,7 @@
 #include <string_view>
 
 #include "records/files/interrupt_guard.h"
+#include "records/files/posix_files.h"
 #include "runtime/base/running_hash.h"
 #include "runtime/io/disk.h"
 
@@ -50,6 +51,7 @@ class BackupWriter {
   std::string name_;
   std::filesystem::path draft_path_;
   InterruptGuard guard_{[this] { RemoveDraft(); }};
+  std::optional<posix::OpenFile> lock_;
   std::unique_ptr<File> draft_;
   uint64_t size_ = 0;
   EntriesChecksum checksum_;

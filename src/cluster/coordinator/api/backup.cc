@@ -133,6 +133,9 @@ Task<> LeaveOutRevoked(CoordinatorContext& coordinator, const FormerCluster& cou
            revoked.contains(entry.key.substr(keys::kTokens.size()));
   });
   for (MetaTransaction::Put& entry : step.entries) {
+    if (entry.key.starts_with(keys::kTeams)) {
+      co_await ResolveAsTheUpgradeDid(coordinator, entry.value);
+    }
     ApplyRevocations(entry.key, entry.value, revoked);
   }
 }

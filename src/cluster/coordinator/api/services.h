@@ -22,6 +22,9 @@ Task<> ServeReadApi(CoordinatorContext& coordinator, const Board& board);
 // Once for each team of 0.2.0 or earlier, whose roots may have links in them. Then it returns.
 Task<> ResolveOldRoots(CoordinatorContext& coordinator);
 
+// For such a team in a backup, once the revocations have been gathered.
+Task<> ResolveAsTheUpgradeDid(CoordinatorContext& coordinator, std::string& team_record);
+
 void AddStatusPage(Router& router);
 void AddDatasetRoutes(CoordinatorContext& coordinator);
 void AddSharingRoutes(CoordinatorContext& coordinator);
