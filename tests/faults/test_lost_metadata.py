@@ -4,6 +4,7 @@ import subprocess
 from urllib.parse import urlsplit
 
 import pytest
+from open_bugs import within
 from restoring import lose_metadata, lose_metadata_while_off
 
 from harness import add_team, wait_until
@@ -92,3 +93,39 @@ def test_a_backup_replaces_none_in_which_more_had_finished(start_cluster, tmp_pa
     cluster.run("restore", older)
     assert "not replaced" in cluster.fail("backup", newer)
     cluster.run("backup", older)
+
+
+def test_a_backup_of_empty_metadata_does_not_hide_its_loss(start_cluster, tmp_path):
+    cluster = start_cluster(workers=2, coordinators=1)
+    team = add_team(cluster, "a")
+    cluster.run("backup", tmp_path / "backup")
+    for process in cluster.coordinators[0], cluster.workers[0]:
+        process.wipe()
+    lose_metadata_while_off(cluster, cluster.workers[1:])
+    assert "not replaced" in cluster.fail("backup", tmp_path / "backup")
+    cluster.workers[1].resume()
+    wait_until(lambda: len(cluster.json("workers")["workers"]) == 2, "the other is heard")
+    assert team.request("GET", "/v1/jobs").status == 503
+
+
+def test_lost_metadata_withdraws_no_root(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=1)
+    team = add_team(cluster, "a")
+    cluster.run("team", "set", "a", "--root", tmp_path)
+    team.run("dataset", "add", "text", "-", input=b"one\n")
+    job = team.shuffle("text")
+    cluster.run("backup", tmp_path / "backup")
+    cluster.workers[0].pause()
+    request = "POST", f"/v1/jobs/{job}/export", {"path": str(tmp_path / "out")}
+    assert team.request(*request).status < 300
+    for member in cluster.etcd:
+        member.kill()
+    for member in cluster.etcd:
+        member.wipe()
+    cluster.up()
+    log = cluster.folder / "logs" / "coordinator-0.log"
+    refused = within(5, lambda: "not under the roots" in log.read_text())
+    cluster.workers[0].resume()
+    assert not refused
+    cluster.run("restore", tmp_path / "backup")
+    team.run("export", job, tmp_path / "out")

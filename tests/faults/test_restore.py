@@ -515,3 +515,18 @@ def test_a_large_backup_comes_in_pages_that_show_one_moment(start_cluster, tmp_p
     cluster.run("restore", path)
     assert len(states(cluster)) == 20
     assert cluster.run("cat", cluster.shuffle("wide-19", "--seed=1")) == table.read_bytes()
+
+
+def test_readyz_fails_from_the_loss_to_the_end_of_the_restore(start_cluster, tmp_path):
+    cluster, path = start_cluster(workers=1, coordinators=1), tmp_path / "backup.json"
+    cluster.run("team", "add", "a")
+    cluster.run("backup", path)
+    backup = json.loads(path.read_text())
+    lose_metadata(cluster)
+    assert cluster.request("GET", "/readyz").status == 503
+    assert step(cluster, backup, backup["entries"]).status == 200
+    assert cluster.request("GET", "/readyz").status == 503
+    cluster.coordinators[0].kill()
+    cluster.up()
+    cluster.run("restore", path)
+    assert cluster.request("GET", "/readyz").status == 200

@@ -110,6 +110,8 @@ def test_a_team_stays_while_the_epochs_of_others_rest_on_its_roots(cluster, name
     job = other.shuffle(f"{owner.name}/web")
     owner.run("dataset", "rm", "web")
     assert job in cluster.fail("team", "rm", owner.name)
+    cluster.run("team", "set", owner.name, "--no-roots")
+    assert job in cluster.fail("team", "rm", owner.name)
     other.run("rm", job)
     cluster.run("team", "rm", owner.name)
 
@@ -120,3 +122,14 @@ def test_signed_addresses_count_against_the_rate_of_their_team(cluster, name):
     [url] = team.json("urls", team.shuffle("text"))["urls"]
     cluster.run("team", "set", name, "--max-rate=1")
     assert 429 in {cluster.request("HEAD", url, headers={}).status for _ in range(100)}
+
+
+def test_a_later_team_gets_no_metrics_of_its_namesake(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=1)
+    team = add_team(cluster, "a")
+    team.run("dataset", "add", "text", "-", input=b"one\n")
+    team.run("rm", team.shuffle("text"))
+    team.run("dataset", "rm", "text")
+    cluster.run("team", "rm", "a")
+    metrics = add_team(cluster, "a").request("GET", "/metrics").body
+    assert b"eshuf_jobs_ended_total{" not in metrics

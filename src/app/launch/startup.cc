@@ -157,7 +157,8 @@ class Startup {
 
   // The address of each by its name. It tells a restarted worker from its predecessor.
   Task<std::map<std::string, std::string>> WorkersHeardBy(const std::string& coordinator) {
-    co_await Get(coordinator, "/readyz");
+    const HttpQuery query{{"for_restore", "1"}};
+    co_await Get(coordinator, "/readyz", query);
     const auto listing = nlohmann::json::parse(co_await Get(coordinator, "/v1/workers"));
     std::map<std::string, std::string> addresses;
     for (const nlohmann::json& worker : listing.at("workers")) {
@@ -166,9 +167,10 @@ class Startup {
     co_return addresses;
   }
 
-  Task<std::string> Get(const std::string& coordinator, std::string path) {
+  Task<std::string> Get(const std::string& coordinator, std::string path, HttpQuery query = {}) {
     HttpRequest request{.method = "GET",
                         .path = std::move(path),
+                        .query = std::move(query),
                         .headers = {{"authorization", "Bearer " + token_}}};
     HttpResponse response =
         co_await etcd_.http.Send(settings_.UrlOf(coordinator), std::move(request), 10s);

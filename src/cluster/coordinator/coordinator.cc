@@ -37,6 +37,10 @@ Task<HttpResponse> Readiness(CoordinatorContext& coordinator, const Presence& pr
     throw Error(ErrorKind::kUnavailable,
                 "this coordinator is starting, or cut off from the workers");
   }
+  if (call.QueryNumber("for_restore", 0) == 0) {
+    co_await coordinator.gatekeeper.RequireMetadata();
+    co_await RequireNoRestore(coordinator.catalog.meta);
+  }
   co_return co_await Health(coordinator, call);
 }
 

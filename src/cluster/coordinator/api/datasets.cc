@@ -9,6 +9,7 @@
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/withheld.h"
 #include "cluster/coordinator/cleanup/revocations.h"
+#include "cluster/coordinator/cleanup/withdrawn_jobs.h"
 #include "cluster/coordinator/heal/report.h"
 #include "cluster/protocol/ids.h"
 #include "records/format/tokens.h"
@@ -90,28 +91,31 @@ Task<nlohmann::json> DescribeHolders(Catalog& catalog, const Principal& caller, 
   co_return nlohmann::json{{"held_by", seen}, {"held_by_others", others}};
 }
 
+Task<HttpResponse> SettleRemoval(CoordinatorContext& coordinator, const Principal& caller,
+                                 nlohmann::json answer) {
+  const OwnerId id(StoredId(answer.at("id").get<std::string>()));
+  co_await ConfirmRemovals(coordinator);
+  answer.update(co_await DescribeHolders(coordinator.catalog, caller, id));
+  co_return JsonResponse(answer);
+}
+
 Task<HttpResponse> Remove(CoordinatorContext& coordinator, const ApiCall& call) {
   Catalog& catalog = coordinator.catalog;
   if (auto earlier = co_await EarlierAnswer(catalog.meta, call)) {
-    const OwnerId id(StoredId(earlier->at("id").get<std::string>()));
-    earlier->update(co_await DescribeHolders(catalog, call.caller, id));
-    co_await ConfirmRemovals(coordinator);
-    co_return JsonResponse(*earlier);
+    co_await FailWithdrawnJobs(coordinator);
+    co_return co_await SettleRemoval(coordinator, call.caller, *earlier);
   }
   for (;;) {
     const StoredDataset dataset = co_await catalog.datasets.Find(call.caller, call.arguments[0]);
     call.caller.MustOwn(dataset.record);
-    const nlohmann::json holders =
-        co_await DescribeHolders(catalog, call.caller, OwnerId(dataset->id()));
     const Event event = DatasetEvent(call.actor(), dataset.record, "removed");
-    nlohmann::json answer{
+    const nlohmann::json answer{
         {"name", call.arguments[0]}, {"id", IdText(dataset->id())}, {"removed", true}};
     // The holders are not stored, since they may be too many for one transaction.
     const MetaTransaction note = WithAnswer(call, answer, catalog.events.Note(event));
     if (!co_await catalog.datasets.Remove(dataset, note)) continue;
-    co_await ConfirmRemovals(coordinator);
-    answer.update(holders);
-    co_return JsonResponse(answer);
+    if (!dataset->shared_with().empty()) co_await FailWithdrawnJobs(coordinator);
+    co_return co_await SettleRemoval(coordinator, call.caller, answer);
   }
 }
 

@@ -215,10 +215,23 @@ class JobApi {
 
   Task<std::optional<StoredJob>> FindOrCreate(const Principal& caller, const nlohmann::json& body) {
     JobRequest request = co_await ReadJobRequest(*coordinator_, caller, body);
-    if (std::optional<StoredJob> same = co_await jobs_->FindSame(request.job)) co_return same;
+    if (std::optional<StoredJob> same = co_await jobs_->FindSame(request.job)) {
+      co_return co_await AddSubmitter(caller, *std::move(same));
+    }
     if (caller.read_only)
       co_return co_await FindSameOutput(request.job, FlagField(body, "spare") == true);
     co_return co_await Create(caller, std::move(request));
+  }
+
+  // No value if the job has changed meanwhile.
+  Task<std::optional<StoredJob>> AddSubmitter(const Principal& caller, StoredJob job) {
+    const std::string token = TokenIdOf(caller);
+    if (!IsActive(job.record) || caller.read_only || token == job->submitter() ||
+        std::ranges::count(job->later_submitters(), token) > 0) {
+      co_return job;
+    }
+    job.record.add_later_submitters(token);
+    co_return co_await jobs_->Update(std::move(job), caller.fence);
   }
 
   // A reader has no say in how long an epoch is kept, so any job with the same output serves it.
@@ -239,6 +252,7 @@ class JobApi {
     Record& job = request.job;
     job.set_copies(CopiesOfEpoch(job, request.inputs, coordinator_->options.copies));
     job.set_fits_shard_names(true);
+    job.set_team_id(caller.team.id());
     job.set_submitter(TokenIdOf(caller));
     job.set_submitted(coordinator_->host.UnixSeconds());
     job.set_holds_slot(caller.team.jobs_max() == 0);

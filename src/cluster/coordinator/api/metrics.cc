@@ -93,6 +93,7 @@ Task<> ServeMetrics(CoordinatorContext& coordinator, const Board& board,
     co_await coordinator.host.Sleep(kSamplePeriod);
     const double seconds = Seconds(coordinator.host.Now() - before);
     for (const auto& [job, phase] : dispatcher.Phases()) {
+      coordinator.counters.NoteTeam(job->team(), job->team_id());
       coordinator.counters.Add(kJobSeconds, job->team(), phase, seconds);
     }
   }

@@ -5,8 +5,62 @@
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/records.h"
 #include "cluster/coordinator/catalog/teams.h"
+#include "cluster/coordinator/catalog/tokens.h"
 
 namespace eshuf {
+namespace {
+
+using Conditions = std::vector<MetaTransaction::Condition>;
+
+Task<bool> Upholds(MetaStore& meta, std::string token_id, Conditions& unchanged) {
+  // A token's id is the beginning of its hash.
+  const std::vector<MetaEntry> found =
+      co_await meta.ListFirst(keys::Of(keys::kTokens, token_id), 1);
+  if (found.empty()) co_return true;
+  const MetaEntry& token = found.front();
+  if (!IsRevoked(token)) {
+    unchanged.push_back({token.key, token.revision});
+    co_return true;
+  }
+  co_return (co_await meta.Get(keys::Of(keys::kTokens, HashOfKeptJobs(token_id)))).has_value();
+}
+
+Task<> RequireToken(MetaStore& meta, const pb::JobRecord& job, Conditions& unchanged) {
+  if (co_await Upholds(meta, job.submitter(), unchanged)) co_return;
+  // The caller's copy may lack the latest.
+  const auto stored =
+      co_await ReadRecord<pb::JobRecord>(meta, keys::Of(keys::kJobs, job.team(), job.id()));
+  for (const std::string& token_id : (stored ? stored->record : job).later_submitters()) {
+    if (co_await Upholds(meta, token_id, unchanged)) co_return;
+  }
+  throw Error(ErrorKind::kDenied, "the token {} was revoked before the job had committed",
+              job.submitter());
+}
+
+Task<Conditions> RequireAll(MetaStore& meta, const pb::JobRecord& job, DatasetsSeen* seen) {
+  DatasetsSeen own;
+  if (seen == nullptr) seen = &own;
+  std::vector<MetaTransaction::Condition> unchanged;
+  if (job.team() == kAdminTeam) co_return unchanged;
+  if (!job.submitter().empty()) co_await RequireToken(meta, job, unchanged);
+  for (const OwnerId id : BorrowedDatasets(job)) {
+    const std::string key = keys::Of(keys::kDatasets, id);
+    if (!seen->contains(id)) seen->emplace(id, co_await ReadRecord<pb::DatasetRecord>(meta, key));
+    const auto& dataset = seen->at(id);
+    if (!dataset) continue;
+    const pb::DatasetRecord& record = dataset->record;
+    if (std::ranges::count(record.shared_with(), job.team()) == 0) {
+      const bool removed = record.state() == pb::DatasetRecord::REMOVED;
+      throw Error(ErrorKind::kDenied, "dataset {}/{} was {} before the job had committed",
+                  record.team(), record.name(),
+                  removed ? "removed" : "unshared with team " + job.team());
+    }
+    unchanged.push_back({key, dataset->revision});
+  }
+  co_return unchanged;
+}
+
+}  // namespace
 
 std::set<OwnerId> BorrowedDatasets(const pb::JobRecord& job) {
   std::set<OwnerId> borrowed;
@@ -19,39 +73,13 @@ std::set<OwnerId> BorrowedDatasets(const pb::JobRecord& job) {
   return borrowed;
 }
 
-Task<std::vector<MetaTransaction::Condition>> RequireRights(MetaStore& meta,
-                                                            const pb::JobRecord& job,
-                                                            DatasetsSeen* seen) {
-  DatasetsSeen own;
-  if (seen == nullptr) seen = &own;
-  std::vector<MetaTransaction::Condition> unchanged;
-  if (job.team() == kAdminTeam) co_return unchanged;
-  std::vector<MetaEntry> tokens;  // A token's id is the beginning of its hash.
-  if (!job.submitter().empty()) {
-    tokens = co_await meta.ListFirst(keys::Of(keys::kTokens, job.submitter()), 1);
-  }
-  for (const MetaEntry& token : tokens) {
-    if (!IsRevoked(token)) {
-      unchanged.push_back({token.key, token.revision});
-    } else if (!co_await meta.Get(keys::Of(keys::kTokens, HashOfKeptJobs(job.submitter())))) {
-      throw Error(ErrorKind::kDenied, "the token {} was revoked before the job had committed",
-                  job.submitter());
-    }
-  }
-  for (const OwnerId id : BorrowedDatasets(job)) {
-    const std::string key = keys::Of(keys::kDatasets, id);
-    if (!seen->contains(id)) seen->emplace(id, co_await ReadRecord<pb::DatasetRecord>(meta, key));
-    const auto& dataset = seen->at(id);
-    // A removal ends the shares, but leaves the dataset to the jobs that it has.
-    if (!dataset || dataset->record.state() == pb::DatasetRecord::REMOVED) continue;
-    if (std::ranges::count(dataset->record.shared_with(), job.team()) == 0) {
-      throw Error(ErrorKind::kDenied,
-                  "dataset {}/{} was unshared with team {} before the job had committed",
-                  dataset->record.team(), dataset->record.name(), job.team());
-    }
-    unchanged.push_back({key, dataset->revision});
-  }
-  co_return unchanged;
+std::string HashOfCommit(JobId job) { return HashOfToken("commit-of:" + IdText(job)); }
+
+Task<Conditions> RequireRights(MetaStore& meta, const pb::JobRecord& job, DatasetsSeen* seen) {
+  Result<Conditions> rights = co_await Try(RequireAll(meta, job, seen));
+  const std::string commit = keys::Of(keys::kTokens, HashOfCommit(JobId(job.id())));
+  if (rights.Is(ErrorKind::kDenied) && co_await meta.Get(commit)) co_return Conditions();
+  co_return std::move(rights.value());
 }
 
 }  // namespace eshuf

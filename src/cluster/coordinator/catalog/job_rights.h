@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "cluster/coordinator/catalog/catalog.pb.h"
@@ -14,13 +15,17 @@
 
 namespace eshuf {
 
+// Is revoked once a committed job has lost a right. A backup may have the job as unfinished, and it
+// then runs again without that right.
+std::string HashOfCommit(JobId job);
+
 // Those of the job's datasets that belong to other teams.
 std::set<OwnerId> BorrowedDatasets(const pb::JobRecord& job);
 
 // What has been read for earlier jobs of one review.
 using DatasetsSeen = std::map<OwnerId, std::optional<Stored<pb::DatasetRecord>>>;
 
-// Throws kDenied if the job's token has been revoked, or a dataset unshared with its team. A
+// Throws kDenied if all tokens that submitted the job have been revoked, or a share has ended. A
 // transaction with the conditions that it returns fails if that happens later.
 Task<std::vector<MetaTransaction::Condition>> RequireRights(MetaStore& meta,
                                                             const pb::JobRecord& job,

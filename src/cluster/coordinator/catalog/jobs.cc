@@ -82,12 +82,21 @@ std::string SeriesPrefix(const Record& job) {
 
 // An epoch's successors are later in number, and were not submitted before it: a run that goes back
 // to an earlier epoch needs that one too. The last of them says how many are kept. Runs may
-// fork, so an epoch that went on after another is succeeded only by its own descendants.
+// fork, so an epoch that went on after another succeeds only its ancestors and what they succeed,
+// and is succeeded only by its descendants.
 bool IsSucceeded(const Record& job, const std::vector<StoredJob>& series) {
+  const auto is_later = [&](const StoredJob& other) {
+    return other->epoch() > job.epoch() && other->series_rank() >= job.series_rank();
+  };
+  std::set<uint64_t> trunk{job.id()};
+  for (const StoredJob& other : series | std::views::filter(is_later)) {
+    if (job.after_request().empty() && other->after_request().empty()) trunk.insert(other->id());
+  }
+  const auto is_of_trunk = [&](uint64_t id) { return trunk.contains(id); };
   std::map<uint64_t, uint32_t> successors;
-  for (const StoredJob& other : series) {
-    if (other->epoch() <= job.epoch() || other->series_rank() < job.series_rank()) continue;
-    if (!job.ancestors().empty() && std::ranges::count(other->ancestors(), job.id()) == 0) continue;
+  for (const StoredJob& other : series | std::views::filter(is_later)) {
+    if (!is_of_trunk(other->id()) && std::ranges::none_of(other->ancestors(), is_of_trunk))
+      continue;
     successors[other->epoch()] = std::max(successors[other->epoch()], other->keep_last());
   }
   return !successors.empty() && successors.size() >= successors.rbegin()->second;
@@ -172,6 +181,7 @@ Record InBrief(Record job) {
   job.clear_mix();
   job.clear_list_pieces();
   job.clear_ancestors();
+  job.clear_later_submitters();
   job.clear_shared_with();
   job.clear_grants();
   return job;

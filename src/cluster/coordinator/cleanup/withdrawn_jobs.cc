@@ -1,10 +1,15 @@
 #include "cluster/coordinator/cleanup/withdrawn_jobs.h"
 
+#include <algorithm>
 #include <map>
 #include <optional>
+#include <set>
+#include <string>
 #include <utility>
+#include <vector>
 
 #include "cluster/coordinator/catalog/job_rights.h"
+#include "cluster/coordinator/cleanup/revocations.h"
 #include "cluster/coordinator/core/withdrawn_roots.h"
 
 namespace eshuf {
@@ -68,6 +73,33 @@ class Review {
   std::map<OwnerId, Result<>> roots_;  // By dataset.
 };
 
+bool HasLostARight(const pb::JobRecord& job, const std::set<std::string>& revoked,
+                   const auto& datasets) {
+  const auto token = revoked.lower_bound(job.submitter());
+  if (!job.submitter().empty() && token != revoked.end() && token->starts_with(job.submitter())) {
+    return true;
+  }
+  return std::ranges::any_of(BorrowedDatasets(job), [&](OwnerId id) {
+    const auto dataset = datasets.find(keys::Of(keys::kDatasets, id));
+    return dataset != datasets.end() &&
+           std::ranges::count(dataset->second->shared_with(), job.team()) == 0;
+  });
+}
+
+Task<> MarkCommits(Catalog& catalog) {
+  TokenTable& tokens = catalog.teams.table();
+  co_await tokens.Refresh();
+  const auto datasets = *co_await catalog.all_datasets.Read();
+  std::vector<std::string> marks;
+  for (const auto& [key, job] : *co_await catalog.all_jobs.Read()) {
+    if (job->state() != pb::JobRecord::COMMITTED || job->team() == kAdminTeam) continue;
+    if (!HasLostARight(job.record, tokens.revoked(), datasets)) continue;
+    std::string mark = HashOfCommit(JobId(job->id()));
+    if (!tokens.revoked().contains(mark)) marks.push_back(std::move(mark));
+  }
+  co_await catalog.teams.MarkRevoked(std::move(marks));
+}
+
 }  // namespace
 
 Task<> FailWithdrawnJobs(CoordinatorContext& coordinator) {
@@ -76,6 +108,7 @@ Task<> FailWithdrawnJobs(CoordinatorContext& coordinator) {
   Review review(coordinator);
   co_await ForEach(coordinator.host, active.size(), kJobsAtOnce,
                    [&](size_t i) { return review.FailIfWithdrawn(active[i].record); });
+  if (co_await MayHaveBackup(coordinator.catalog.meta)) co_await MarkCommits(coordinator.catalog);
 }
 
 }  // namespace eshuf

@@ -210,7 +210,7 @@ void RequireWholeList(const pb::Witnesses& list, const MachineOfWorker& heard) {
 
 Task<bool> IsInUse(MetaStore& meta) {
   for (const std::string_view prefix :
-       {keys::kWitnesses, keys::kOwners, keys::kTeams, keys::kBackedUpWorkers}) {
+       {keys::kWitnesses, keys::kOwners, keys::kTeams, keys::kLastRestore}) {
     if (!(co_await meta.ListFirst(keys::Of(prefix), 1)).empty()) co_return true;
   }
   co_return false;

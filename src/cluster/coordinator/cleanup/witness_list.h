@@ -14,7 +14,7 @@
 
 namespace eshuf {
 
-// Whether the metadata has ever had a team, a dataset or a backup.
+// Whether the metadata has ever had a team or a dataset, or has been restored.
 Task<bool> IsInUse(MetaStore& meta);
 
 // Of the live workers and coordinators. Only metadata that is in use gives them one.

@@ -11,6 +11,7 @@ namespace {
 
 constexpr size_t kKnownTokensMax = 10'000;
 constexpr Duration kBurst = 2s;
+constexpr Duration kSignedBurst = 1500ms;
 
 }  // namespace
 
@@ -63,21 +64,23 @@ Task<std::optional<Principal>> Gatekeeper::Read(std::string hash) {
 }
 
 Task<> Gatekeeper::RequireMetadata() {
-  const Instant now = host_->Now();
-  if (!check_metadata_ || (metadata_seen_ && now - *metadata_seen_ < kTrustFor)) co_return;
-  co_await check_metadata_();
+  if (!metadata_seen_ || host_->Now() - *metadata_seen_ >= kTrustFor) co_await CheckMetadata();
+}
+
+Task<> Gatekeeper::CheckMetadata() {
+  if (check_metadata_) co_await check_metadata_();
   metadata_seen_ = host_->Now();
 }
 
 bool Gatekeeper::Issued(std::string_view token) const { return IsSigned(token, secret_); }
 
-bool Gatekeeper::Admit(const Principal& caller) {
+bool Gatekeeper::Admit(const Principal& caller, bool is_signed) {
   if (caller.admin) return true;
   const Instant now = host_->Now();
   Instant& paid_until = paid_until_.try_emplace(caller.team.name(), now).first->second;
   const Instant with_this =
       std::max(paid_until, now) + Duration(1s) / RequestsPerSecondMax(caller.team);
-  if (with_this > now + kBurst) return false;
+  if (with_this > now + (is_signed ? kSignedBurst : kBurst)) return false;
   paid_until = with_this;
   return true;
 }

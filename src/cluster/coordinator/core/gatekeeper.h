@@ -36,12 +36,14 @@ class Gatekeeper {
   // Whether this cluster once gave the token to a team.
   [[nodiscard]] bool Issued(std::string_view token) const;
 
-  // Counts a request. False if the caller's team is past its rate.
-  bool Admit(const Principal& caller);
+  // Counts a request. False if the caller's team is past its rate. Anybody may have a signed
+  // address, so those leave some of the burst to the team's tokens, which therefore go first.
+  bool Admit(const Principal& caller, bool is_signed);
 
   // Throws kUnavailable while the metadata is lost, as `check` tells. That it is there is trusted
   // as a token is.
   Task<> RequireMetadata();
+  Task<> CheckMetadata();  // Without that trust.
   void set_metadata_check(std::function<Task<>()> check) { check_metadata_ = std::move(check); }
 
  private:

@@ -65,5 +65,13 @@ TEST_F(GatekeeperTest, RequestsShareAFailureAndLaterOnesDoNot) {
   EXPECT_EQ(AskTogether(), 0);
 }
 
+TEST_F(GatekeeperTest, SignedAddressesCannotUseUpTheRateOfTokens) {
+  Principal caller;
+  caller.team.set_requests_per_second_max(10);
+  while (gatekeeper_.Admit(caller, /*is_signed=*/true)) {
+  }
+  EXPECT_TRUE(gatekeeper_.Admit(caller, /*is_signed=*/false));
+}
+
 }  // namespace
 }  // namespace eshuf

@@ -22,6 +22,13 @@ void Metrics::Add(const Metric& metric, std::string team, std::string label, dou
   values_[metric][{std::move(team), std::move(label)}] += amount;
 }
 
+void Metrics::NoteTeam(const std::string& team, uint64_t id) {
+  if (std::exchange(team_ids_[team], id) == id) return;
+  for (auto& [metric, series] : values_) {
+    std::erase_if(series, [&](const auto& one) { return one.first.first == team; });
+  }
+}
+
 std::string Metrics::Text(std::string_view team) const {
   std::string text;
   for (const auto& [metric, series] : values_) {

@@ -178,14 +178,14 @@ Task<HttpResponse> Router::Follow(const Route& route, ApiCall& call, Place& plac
   if (route.access == Access::kOpen) co_return co_await route.handler(call);
   if (route.access == Access::kSigned) {
     call.caller = co_await check_signature_(call);
-    if (!Admit(call.caller)) co_return TooFast(call.caller.team);
+    if (!Admit(call.caller, route.access)) co_return TooFast(call.caller.team);
   } else {
     std::optional<Principal> caller = co_await gatekeeper_->Identify(BearerToken(call.request));
     if (!caller) {
       co_return Refusal(401, kUnknownToken, "www-authenticate", "Bearer");
     }
     call.caller = *caller;
-    if (!Admit(*caller)) co_return TooFast(caller->team);
+    if (!Admit(*caller, route.access)) co_return TooFast(caller->team);
     if (route.access == Access::kAdmin && !caller->admin) {
       throw Error(ErrorKind::kDenied, "this needs an administrator's token");
     }
@@ -203,8 +203,9 @@ Task<HttpResponse> Router::Follow(const Route& route, ApiCall& call, Place& plac
   co_return co_await WithTraits(*host_, traits, Handle(route, call));
 }
 
-bool Router::Admit(const Principal& caller) {
-  const bool admitted = gatekeeper_->Admit(caller);
+bool Router::Admit(const Principal& caller, Access access) {
+  const bool admitted = gatekeeper_->Admit(caller, access == Access::kSigned);
+  counters_->NoteTeam(caller.team.name(), caller.team.id());
   counters_->Add(kRequests, caller.team.name(), admitted ? "within" : "exceeded", 1);
   return admitted;
 }
@@ -215,7 +216,7 @@ Task<HttpResponse> Router::Handle(const Route& route, ApiCall& call) {
   if (is_in_doubt && !shows_it) co_await gatekeeper_->RequireMetadata();
   if (before_change_ && route.method != "GET") co_await before_change_(call);
   Result<HttpResponse> response = co_await Try(route.handler(call));
-  if (is_in_doubt && response.Is(ErrorKind::kNotFound)) co_await gatekeeper_->RequireMetadata();
+  if (is_in_doubt && response.Is(ErrorKind::kNotFound)) co_await gatekeeper_->CheckMetadata();
   co_return std::move(response.value());
 }
 

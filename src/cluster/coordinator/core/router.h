@@ -91,7 +91,7 @@ class Router {
   Task<HttpResponse> Find(const HttpRequest& request, Place& place);
   Task<HttpResponse> FollowOrRefuse(const Route& route, ApiCall call, Place& place);
   Task<HttpResponse> Follow(const Route& route, ApiCall& call, Place& place);
-  bool Admit(const Principal& caller);
+  bool Admit(const Principal& caller, Access access);
   Task<HttpResponse> Handle(const Route& route, ApiCall& call);
 
   Host* host_;

@@ -69,9 +69,14 @@ Task<pb::SignedRoots> PresentRoots(CoordinatorContext& coordinator, std::string 
   roots.set_team(team);
   roots.set_anywhere(team == kAdminTeam);
   if (roots.anywhere()) co_return roots;
-  // A team that was removed has no roots.
-  const auto stored =
-      co_await ReadRecord<pb::TeamRecord>(coordinator.catalog.meta, keys::Of(keys::kTeams, team));
+  MetaStore& meta = coordinator.catalog.meta;
+  const std::string key = keys::Of(keys::kTeams, team);
+  auto stored = co_await ReadRecord<pb::TeamRecord>(meta, key);
+  if (!stored) {  // It was removed, and has no roots, unless a restore brings it back.
+    co_await coordinator.gatekeeper.CheckMetadata();
+    co_await RequireNoRestore(meta);
+    stored = co_await ReadRecord<pb::TeamRecord>(meta, key);
+  }
   if (stored) *roots.mutable_roots() = stored->record.roots();
   co_return roots;
 }

@@ -271,7 +271,8 @@ std::vector<const Record*> Dispatcher::JobsAside() const {
 }
 
 Dispatcher::InputKey Dispatcher::KeyOf(const pb::AwaitedInput& awaited) {
-  return {awaited.dataset_id(), awaited.part_case(), awaited.block()};
+  return {awaited.has_quota() ? awaited.quota().job() : awaited.dataset_id(), awaited.part_case(),
+          awaited.block()};
 }
 
 void Dispatcher::WatchAwaitedInputs() {
@@ -430,6 +431,7 @@ Task<> Dispatcher::Drive(StoredJob job, std::vector<StoredDataset> inputs, Drive
 
 void Dispatcher::CountEnd(const Record& job) {
   const std::string state(StateName(job));
+  coordinator_->counters.NoteTeam(job.team(), job.team_id());
   coordinator_->counters.Add(kEnded, job.team(), state, 1);
   coordinator_->counters.Add(kEndedBytes, job.team(), state, static_cast<double>(job.bytes()));
 }

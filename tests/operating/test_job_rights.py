@@ -1,0 +1,68 @@
+"""A job goes on for as long as one of its tokens, and all its shares, stand."""
+
+import pytest
+from restoring import lose_metadata_while_off
+
+from harness import Team, add_team
+
+
+def start(start_cluster):
+    """Its jobs stay queued until the worker is undrained."""
+    cluster = start_cluster(workers=1, coordinators=1)
+    team = add_team(cluster, "a")
+    team.run("dataset", "add", "text", "-", input=b"one\n")
+    cluster.run("drain", "worker-0")
+    return cluster, team
+
+
+def test_a_job_goes_on_while_one_token_that_submitted_it_is_valid(start_cluster):
+    cluster, first = start(start_cluster)
+    second, third = (Team(cluster, "a", cluster.json("team", "token", "a")["token"]) for _ in "12")
+    reader = Team(cluster, "a", cluster.json("team", "token", "a", "--read-only")["token"])
+    [job] = {x.json("submit", "text", "--seed=1")["job"] for x in (first, second, third)}
+    [ending] = {x.json("submit", "text", "--seed=2")["job"] for x in (first, second, reader)}
+    for team in first, second:
+        cluster.run("team", "revoke", "a", team.token)
+    assert third.json("status", ending)["state"] == "failed"
+    cluster.run("undrain", "worker-0")
+    third.run("wait", job)
+
+
+def test_the_removal_of_a_dataset_fails_only_the_jobs_of_other_teams(start_cluster):
+    cluster, owner = start(start_cluster)
+    other = add_team(cluster, "b")
+    owner.run("share", "dataset", "text", "b")
+    own, theirs = (team.json("submit", "a/text", "--seed=1")["job"] for team in (owner, other))
+    assert owner.json("dataset", "rm", "text")["held_by_others"] == 0
+    assert "a/text was removed" in other.json("status", theirs)["error"]
+    cluster.run("undrain", "worker-0")
+    owner.run("wait", own)
+
+
+@pytest.mark.parametrize("end", ["revoke", "unshare", "rm"])
+def test_a_job_from_a_backup_runs_only_if_it_had_outrun_the_withdrawal(
+    start_cluster, tmp_path, end
+):
+    cluster, owner = start(start_cluster)
+    other = add_team(cluster, "b")
+    owner.run("share", "dataset", "text", "b")
+    job = other.json("submit", "a/text", "--seed=1")["job"]
+    cluster.run("backup", tmp_path / "first")
+    cluster.run("undrain", "worker-0")
+    other.run("wait", job)
+    cluster.run("drain", "worker-0")
+    late = other.json("submit", "a/text", "--seed=2")["job"]
+    cluster.run("backup", tmp_path / "second")
+    commands = {
+        "revoke": ("team", "revoke", "b", other.token),
+        "unshare": ("unshare", "dataset", "a/text", "b"),
+        "rm": ("dataset", "rm", "a/text"),
+    }
+    cluster.run(*commands[end])
+    cluster.run("undrain", "worker-0")
+    for backup in "second", "first":
+        lose_metadata_while_off(cluster, [])
+        cluster.run("restore", tmp_path / backup)
+        cluster.fail("wait", late)
+        cluster.run("wait", job)
+        assert cluster.run("cat", job) == b"one\n"
