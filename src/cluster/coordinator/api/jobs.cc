@@ -194,7 +194,7 @@ class JobApi {
     const JobRequest request = co_await ReadJobRequest(*coordinator_, caller, body);
     const nlohmann::json job = Describe(request.job);
     nlohmann::json preview = DescribeSources(request.job);
-    for (const char* field : {"datasets", "dataset_ids", "shards", "records", "bytes"}) {
+    for (const char* field : {"team", "datasets", "dataset_ids", "shards", "records", "bytes"}) {
       preview[field] = job.at(field);
     }
     for (const StoredDataset& input : request.inputs) {
