@@ -3,13 +3,13 @@
 **Found by** an independent tester (a model), in [an earlier fix](restore-undoes-what-few-heard.md).
 
 **How it showed.** While the workers were off, `rm`, `cancel` and `drain` succeeded. The metadata host then lost its disk, and a restore undid them. Such a restore also
-needed every machine, and `--machines` dropped that protection. A `dataset rm` that had got a 503 answered "no dataset" when it was run again. While two of the three machines of an old
-backup were off, withdrawals got a 503, although six of eight were up.
+needed every machine, and `--machines` dropped that protection. A `dataset rm` that had got a 503 answered "no dataset" when it was run again.
 
 **Cause.** There were two rules. If too few machines answered, a removal was confirmed on the coordinators' folders, which are lost together with etcd's.
 
 **Fix.** That second rule is gone. All that ends gets a 503 until enough machines have recorded it, and so does a repeated request that finds nothing left to end.
-Most of the last recorded list now stand in for the machines of old backups, since those lead a restore to that list. A `--machines` that is below a list's count needs most of the list, or all that it counts.
+For a removal, most of the last recorded list stand in for the machines of old backups, since those lead a restore to that list. Otherwise nothing would expire
+while two machines of an early backup are off. Withdrawals keep their stricter count. A `--machines` that is below a list's count needs most of the list, or all that it counts.
 
 Removals and drains are the way out after the loss of most machines, and a cluster for one job never takes a backup. So metadata that has never been backed up needs no witness of them.
 It has a key that says so from its first use. The first backup deletes that key, which even a full etcd allows. Upgraded metadata never has it, since old backups left no note.

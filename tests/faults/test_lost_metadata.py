@@ -44,6 +44,7 @@ def test_a_cluster_that_had_only_teams_is_begun_afresh_on_purpose(start_cluster)
     wait_until((cluster.workers[0].dir / "witnesses").exists, "the worker knows of the use")
     lose_metadata(cluster)
     assert team.request("GET", "/v1/jobs").status == 503
+    assert b"lost its metadata" in cluster.attempt("health").stdout
     assert "FILE" in cluster.attempt("restore").stderr
     cluster.run("restore", "--afresh")
     assert team.request("GET", "/v1/jobs").status == 401

@@ -80,18 +80,18 @@ def test_one_command_gives_up_any_number_of_dead_machines(start_cluster, tmp_pat
     team.run("rm", job)
 
 
-def test_epochs_expire_while_most_machines_of_an_early_backup_are_off(start_cluster, tmp_path):
-    cluster, team, _ = start(start_cluster, tmp_path, 1)
+def test_epochs_end_while_most_machines_of_an_early_backup_are_off(start_cluster, tmp_path):
+    cluster, team, old = start(start_cluster, tmp_path, 1)
     grow(cluster, 4)
     team.run("rm", team.shuffle("text", 2))  # The first machine has then recorded the new ones.
     job = team.json("submit", "text", "--seed=3", "--expire-after=3s", "--wait")["job"]
     cluster.workers[0].kill()
     wait_until(lambda: team.request("GET", f"/v1/jobs/{job}").status == 404, "it has expired")
-    cluster.run("team", "revoke", "a", team.token)
+    team.run("rm", old)
     cluster.coordinators[0].wipe()
     lose_metadata_while_off(cluster, cluster.workers[1:])
     assert_restore_waits_for(cluster, cluster.workers[1:], tmp_path / "backup")
-    assert team.request("GET", "/v1/jobs").status == 401
+    assert team.json("jobs")["jobs"] == []
 
 
 def test_a_lower_count_of_machines_gives_up_no_witness_that_it_counts(start_cluster, tmp_path):

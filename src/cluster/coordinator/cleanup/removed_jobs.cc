@@ -142,7 +142,8 @@ Task<> RecordEnd(CoordinatorContext& coordinator, JobId job) {
     Exchange exchange{.finished_bounds = {job, job + 1}};
     const Result<> told = co_await Try(
         Within(coordinator.host, patience, "the workers", Tell(coordinator.fleet, exchange)));
-    const Result<> lasts = co_await Try(RequireWitnesses(coordinator, exchange.answered));
+    const Result<> lasts =
+        co_await Try(RequireWitnesses(coordinator, exchange.answered, Ending::kRemoval));
     if (lasts.ok()) co_return;
     if (told.ok() || patience == kSlowRemovalPatience) throw Error(lasts.error());
   }

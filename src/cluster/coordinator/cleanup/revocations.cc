@@ -120,26 +120,26 @@ Task<> CatchUp(CoordinatorContext& coordinator, Told& told) {
   told = std::move(now);
 }
 
-Task<> Confirm(CoordinatorContext& coordinator, std::string_view outcome) {
+Task<> Confirm(CoordinatorContext& coordinator, Ending ending, std::string_view outcome) {
   TokenTable& table = coordinator.catalog.teams.table();
   co_await table.Refresh();
   const HashSums sums = table.sums_of_revoked();
   Told told;
   (void)co_await Try(Within(coordinator.host, kPeriod, "the workers", Exchange(coordinator, told)));
-  const Result<> lasts = co_await Try(RequireWitnesses(coordinator, WorkersIn(told)));
+  const Result<> lasts = co_await Try(RequireWitnesses(coordinator, WorkersIn(told), ending));
   if (!lasts.ok()) throw Error(lasts.error().kind(), "{}, but {}", outcome, lasts.error().what());
   table.set_confirmed(sums);
 }
 
 Task<> ConfirmIfBackedUp(CoordinatorContext& coordinator, std::string_view outcome) {
-  const Result<> lasts = co_await Try(Confirm(coordinator, outcome));
+  const Result<> lasts = co_await Try(Confirm(coordinator, Ending::kRemoval, outcome));
   if (!lasts.ok() && co_await MayHaveBackup(coordinator.catalog.meta)) throw Error(lasts.error());
 }
 
 }  // namespace
 
 Task<> ExchangeRevocations(CoordinatorContext& coordinator) {
-  return Confirm(coordinator, "the access has ended");
+  return Confirm(coordinator, Ending::kWithdrawal, "the access has ended");
 }
 
 Task<bool> MayHaveBackup(MetaStore& meta) {

@@ -123,7 +123,7 @@ std::set<std::string> MachinesAmong(const MachineOfWorker& workers, const auto& 
 
 // Applies the rule, and then stores `present` as the list that has been recorded.
 Task<> Settle(MetaStore& meta, const pb::Register& last, const pb::Register& present,
-              const std::set<WorkerId>& recorded) {
+              const std::set<WorkerId>& recorded, Ending ending) {
   const MachineOfWorker workers = Listed(present);
   const std::set<std::string> machines = MachinesAmong(workers, recorded);
   if (2 * machines.size() < MachinesOf(workers).size()) {
@@ -133,7 +133,8 @@ Task<> Settle(MetaStore& meta, const pb::Register& last, const pb::Register& pre
                 machines.size());
   }
   // The machines of any backup lead a restore to the last list, so most of that stand in for them.
-  if (2 * MachinesAmong(Listed(last), recorded).size() <= ClusterOf(last).machines) {
+  if (ending == Ending::kWithdrawal ||
+      2 * MachinesAmong(Listed(last), recorded).size() <= ClusterOf(last).machines) {
     const auto backups = co_await Read<pb::BackedUpWorkers>(meta, keys::kBackedUpWorkers);
     RequireWitnessOfEachBackup(backups.record, workers, machines);
   }
@@ -230,7 +231,8 @@ Task<> NoteBackup(MetaStore& meta, const FormerCluster& backup) {
   co_await Change<pb::BackedUpWorkers>(meta, keys::kBackedUpWorkers, add);
 }
 
-Task<> RequireWitnesses(CoordinatorContext& coordinator, std::set<WorkerId> recorded) {
+Task<> RequireWitnesses(CoordinatorContext& coordinator, std::set<WorkerId> recorded,
+                        Ending ending) {
   MetaStore& meta = coordinator.catalog.meta;
   const pb::Register present = co_await Present(coordinator.fleet.roster);
   pb::Witnesses list = (co_await Read<pb::Witnesses>(meta, keys::kWitnesses)).record;
@@ -248,7 +250,7 @@ Task<> RequireWitnesses(CoordinatorContext& coordinator, std::set<WorkerId> reco
       if (!keeper.answer) recorded.erase(keeper.worker());
     }
   }
-  co_await Settle(meta, last, present, recorded);
+  co_await Settle(meta, last, present, recorded, ending);
   if (recorded.empty() && !coordinator.fleet.roster.ByName().empty()) {
     throw Error(ErrorKind::kUnavailable,
                 "a restore could bring it back until a worker has recorded that, and none answers");
@@ -320,7 +322,7 @@ Task<> WitnessHerald::CatchUp(CoordinatorContext& coordinator) {
   for (const Keeper& keeper : keepers) {
     if (told_.contains(keeper.incarnation)) recorded.insert(keeper.worker());
   }
-  (void)co_await Try(Settle(meta, last, present, recorded));
+  (void)co_await Try(Settle(meta, last, present, recorded, Ending::kRemoval));
 }
 
 }  // namespace eshuf

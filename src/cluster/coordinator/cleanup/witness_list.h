@@ -23,9 +23,14 @@ Task<bool> AnyDiskHasList(CoordinatorContext& coordinator);
 // Has what ends later wait for the machines of this backup.
 Task<> NoteBackup(MetaStore& meta, const FormerCluster& backup);
 
+// Epochs must go on expiring while the machines of some old backup are off, so most of today's
+// are enough for a removal. A withdrawal waits for half of each backup's all the same.
+enum class Ending : uint8_t { kWithdrawal, kRemoval };
+
 // The one rule by which all that ends is confirmed. Throws kUnavailable unless every restore will
 // hear one of these workers.
-Task<> RequireWitnesses(CoordinatorContext& coordinator, std::set<WorkerId> recorded);
+Task<> RequireWitnesses(CoordinatorContext& coordinator, std::set<WorkerId> recorded,
+                        Ending ending);
 
 // For a restore. Throws kUnavailable unless these workers are enough for the backup, and for each
 // list that they and the coordinators keep.
