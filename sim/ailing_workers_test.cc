@@ -1,6 +1,5 @@
 // Workers that go on sending heartbeats with a dead or hung disk, or under another's name.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -61,20 +60,18 @@ Task<> KillBeforeTheSeal(Cluster& cluster) {
   ++disk.read_failures;
 }
 
-Task<> LoadOntoADiskThatThenDies(size_t& fewest, Cluster& cluster, ApiClient& api) {
+Task<> LoadOntoADiskThatThenDies(Cluster& cluster, ApiClient& api) {
   TaskGroup fault(cluster.client);
   fault.Spawn(KillBeforeTheSeal(cluster));
   co_await AddDataset(api, "data", 100'000, 20);
   EXPECT_EQ(fault.running(), 0);
   for (const auto& [path, machines] : PlacesOf(cluster, kBlocks)) {
-    fewest = std::min(fewest, machines.size() - machines.count(0));
+    EXPECT_GE(machines.size() - machines.count(0), 3);
   }
 }
 
-TEST(OpenBug, ALoadCountsNoCopyOnADiskThatHasJustDied) {
-  size_t fewest = 3;
-  PlaySeeds({}, std::bind_front(LoadOntoADiskThatThenDies, std::ref(fewest)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fewest, 3), "Which is: 2");
+TEST(AilingWorkers, ALoadCountsNoCopyOnADiskThatHasJustDied) {
+  PlaySeeds({}, LoadOntoADiskThatThenDies);
 }
 
 // Two machines go down, and the first one's worker comes back under the second one's name. By

@@ -8,6 +8,9 @@
 namespace eshuf {
 namespace {
 
+constexpr Duration kDiskTestPatience = 1s;
+constexpr size_t kDisksTestedAtOnce = 256;
+
 Task<> ReceivePages(RpcClient& rpc, pb::Peer worker, pb::ListBlobs request, Duration patience,
                     pb::HeldBlobs& held) {
   request.set_in_pages(true);
@@ -20,6 +23,19 @@ Task<> ReceivePages(RpcClient& rpc, pb::Peer worker, pb::ListBlobs request, Dura
     held.MergeFrom(page);
   }
   call.Finish();
+}
+
+Task<> TestDiskOf(Fleet fleet, WorkerId id) {
+  const Member* const worker = fleet.roster.Find(id);
+  const auto seems_sound = [&] {
+    return worker != nullptr && worker->live && !worker->disk_fails();
+  };
+  if (!seems_sound()) co_return;
+  const pb::ProveDisk request;
+  const auto proved = co_await Try(fleet.rpc.Ask(worker->peer(), request, kDiskTestPatience));
+  if (!proved.Is(ErrorKind::kCorrupt)) co_return;
+  const Instant latest = fleet.host.Now() + kDeadAfter;
+  while (seems_sound() && fleet.host.Now() < latest) co_await fleet.host.Sleep(kReviewInterval);
 }
 
 }  // namespace
@@ -40,6 +56,11 @@ Task<pb::HeldBlobs> ListBlobsOn(Fleet fleet, const Member& member, pb::ListBlobs
                 ReceivePages(fleet.rpc, member.peer(), std::move(request), patience, held),
                 ThrowOnceMissed(fleet, member));
   co_return held;
+}
+
+Task<> TestDisks(Fleet fleet, std::vector<WorkerId> workers) {
+  co_await ForEach(fleet.host, workers.size(), kDisksTestedAtOnce,
+                   [&](size_t index) { return TestDiskOf(fleet, workers[index]); });
 }
 
 }  // namespace eshuf

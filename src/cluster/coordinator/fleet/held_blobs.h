@@ -1,5 +1,7 @@
-// Asks one worker what it holds.
+// Asks workers what they hold.
 #pragma once
+
+#include <vector>
 
 #include "cluster/coordinator/fleet/fleet.h"
 #include "cluster/protocol/blobs.pb.h"
@@ -17,5 +19,9 @@ Task<> ThrowOnceMissed(Fleet fleet, const Member& member);
 // Throws kUnavailable if the worker is missed, or takes longer than `patience` for one page.
 Task<pb::HeldBlobs> ListBlobsOn(Fleet fleet, const Member& member, pb::ListBlobs request,
                                 Duration patience);
+
+// Has the workers test their disks, and returns once the roster knows of any that fails. One that
+// takes over a second is not waited for, since it may only be busy.
+Task<> TestDisks(Fleet fleet, std::vector<WorkerId> workers);
 
 }  // namespace eshuf

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/protocol/blobs.pb.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/worker/services.h"
 #include "runtime/base/task_group.h"
@@ -82,20 +83,59 @@ Task<> NoteStall(WorkerContext& worker) {
   worker.host.Log("disk_stalls", "its test has not ended in {} s", kDiskTestSecondsMax);
 }
 
+class DiskTests {
+ public:
+  explicit DiskTests(WorkerContext& worker) : worker_(&worker) {
+    worker.server.Handle(*this, &DiskTests::Prove);
+  }
+
+  Task<> Run() {
+    Host& host = worker_->host;
+    std::string& failure = worker_->counters.disk_failure;
+    while (true) {
+      if (wanted_ <= begun_) {
+        co_await WaitAtMost(host, asked_, failure.empty() ? kDiskTestPause : kFailedDiskTestPause);
+      }
+      ++begun_;
+      TaskGroup watch(host);
+      watch.Spawn(NoteStall(*worker_));
+      const Result<> tested = co_await Try(host.Offload([this] { WriteAndRead(*worker_); }));
+      worker_->counters.disk_stalls = false;
+      const bool fails = !tested.ok() && !tested.Is(ErrorKind::kExhausted);
+      if (fails && failure.empty()) host.Log("disk_fails", "{}", tested.error().what());
+      failure = fails ? tested.error().what() : "";
+      ++ended_;
+      has_ended_.NotifyAll();
+    }
+  }
+
+ private:
+  Task<> UntilEnded(uint64_t test) {
+    while (ended_ < test) co_await has_ended_.Wait();
+  }
+
+  Task<pb::Empty> Prove(const pb::ProveDisk& /*request*/) {
+    wanted_ = begun_ + 1;
+    asked_.NotifyAll();
+    co_await Within(worker_->host, kDiskTestPause, "the disk", UntilEnded(wanted_));
+    const std::string& failure = worker_->counters.disk_failure;
+    if (!failure.empty()) throw Error(ErrorKind::kCorrupt, "{}", failure);
+    co_return pb::Empty();
+  }
+
+  WorkerContext* worker_;
+  uint64_t wanted_ = 0;  // These three count tests.
+  uint64_t begun_ = 0;
+  uint64_t ended_ = 0;
+  Signal asked_;
+  Signal has_ended_;
+};
+
 }  // namespace
 
 Task<> TestDisk(WorkerContext& worker) {
-  std::string& failure = worker.counters.disk_failure;
-  while (true) {
-    co_await worker.host.Sleep(failure.empty() ? kDiskTestPause : kFailedDiskTestPause);
-    TaskGroup watch(worker.host);
-    watch.Spawn(NoteStall(worker));
-    const Result<> tested = co_await Try(worker.host.Offload([&] { WriteAndRead(worker); }));
-    worker.counters.disk_stalls = false;
-    const bool fails = !tested.ok() && !tested.Is(ErrorKind::kExhausted);
-    if (fails && failure.empty()) worker.host.Log("disk_fails", "{}", tested.error().what());
-    failure = fails ? tested.error().what() : "";
-  }
+  DiskTests tests(worker);
+  co_await tests.Run();
 }
 
 Task<> ScrubBlobs(WorkerContext& worker) {

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/coordinator/fleet/held_blobs.h"
 #include "cluster/coordinator/fleet/steps.h"
 #include "cluster/coordinator/fleet/survey.h"
 #include "cluster/protocol/worker_state.h"
@@ -99,6 +100,11 @@ PackedDataset PartJoiner::Finish() {
 
 Task<> NoteShortBlobs(Fleet fleet, BlobList blobs, ReceiptStates states, uint32_t copies,
                       pb::SealReply& reply) {
+  std::vector<WorkerId> holders;
+  holders.reserve(states.size());
+  for (const auto& [holder, state] : states) holders.push_back(holder);
+  std::ranges::sort(holders);
+  co_await TestDisks(fleet, std::move(holders));
   const auto has_shown = [&](const Member& member) {
     const auto found = states.find(member.id());
     return found == states.end() || found->second == StateOf(member.heartbeat);
