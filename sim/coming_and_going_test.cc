@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "cluster/client/load/upload.h"
+#include "cluster/protocol/notice_timing.h"
 #include "sim/beds.h"
 #include "sim/departures.h"
 #include "sim/operations.h"
@@ -128,13 +129,77 @@ TEST(Notice, LapsesUnlessItIsRepeated) { PlaySeeds({.machines = 3}, GiveNoticeAn
 
 Task<> StopEverything(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 100'000, 10);
-  const auto leave = [&cluster](size_t machine) { return Leave(cluster, machine, 3s); };
-  co_await ForEach(cluster.client, cluster.plan.machines, cluster.plan.machines, leave);
-  for (Server& coordinator : cluster.coordinators) coordinator.Halt(false);
-  co_await Leave(cluster, 0, 20s);
+  TaskGroup nodes(cluster.client);
+  for (size_t host = 0; host < cluster.coordinators.size(); ++host)
+    nodes.Spawn(StopMetadataHost(cluster, host, 3s));
+  for (size_t machine = 0; machine < cluster.plan.machines; ++machine)
+    nodes.Spawn(Leave(cluster, machine, 3s));
+  co_await nodes.Join();
 }
 
-TEST(Notice, WaitsForNothingWhenTheWholeClusterStops) { PlaySeeds({}, StopEverything); }
+TEST(Notice, WaitsForNothingWhenTheWholeClusterStops) {
+  for (const uint32_t coordinators : {1, 2, 3})
+    PlaySeeds({.coordinators = coordinators}, StopEverything);
+}
+
+Task<> LeaveBeforeASuccessorIsUp(bool with_a_metadata_host, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 10);
+  const size_t blocks = PlacesOf(cluster, kBlocks).size();
+  TaskGroup nodes(cluster.client);
+  if (with_a_metadata_host) nodes.Spawn(StopMetadataHost(cluster, 0, 10s));
+  for (size_t machine = 0; machine < cluster.plan.machines; ++machine)
+    nodes.Spawn(BeTakenAway(cluster, machine, 5min));
+  co_await cluster.client.Sleep(4min);
+  cluster.machines.back().present = true;
+  cluster.machines.back().workers.front().Resume(true);
+  co_await nodes.Join();
+  EXPECT_EQ(PlacesOf(cluster, kBlocks).size(), blocks);
+  EXPECT_EQ((co_await api.Get("/v1/datasets/data")).at("state"), "ready");
+}
+
+TEST(Notice, WaitsForASuccessorWhenAllWorkersHaveIt) {
+  for (const bool with_a_metadata_host : {false, true})
+    PlaySeeds({.coordinators = 3}, std::bind_front(LeaveBeforeASuccessorIsUp, with_a_metadata_host));
+}
+
+Task<> LeaveWhileCoordinatorsAreDown(bool power_lost, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 20);
+  const size_t blocks = PlacesOf(cluster, kBlocks).size();
+  for (Server& coordinator : cluster.coordinators) coordinator.Halt(power_lost);
+  TaskGroup node(cluster.client);
+  node.Spawn(BeTakenAway(cluster, HolderOfFirstBlock(cluster), 5min));
+  co_await cluster.client.Sleep(4min);
+  for (Server& coordinator : cluster.coordinators) coordinator.Resume(power_lost);
+  co_await node.Join();
+  EXPECT_EQ(PlacesOf(cluster, kBlocks).size(), blocks);
+}
+
+TEST(Notice, WaitsForCoordinatorsThatAreStoppedOrSwitchedOff) {
+  for (const bool power_lost : {false, true})
+    PlaySeeds({.copies = 1}, std::bind_front(LeaveWhileCoordinatorsAreDown, power_lost));
+}
+
+Task<> StopAfterTheCoordinators(Duration maintenance, Duration expected, Cluster& cluster,
+                                ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 20);
+  RpcClient rpc(cluster.client, MakeClusterPass(std::string(kSecret)));
+  NoticeGiver notice(rpc, AsLeaving(cluster, cluster.machines[0]));
+  for (const Duration length : {Duration(1h), maintenance}) {
+    co_await Maintain(api, "m0w0", length);
+    co_await WaitAtMost(cluster.client, notice.FollowMaintenance(), kStopSpread);
+  }
+  for (Server& coordinator : cluster.coordinators) coordinator.Halt(false);
+  co_await cluster.client.Sleep(2min);
+  const Instant began = cluster.client.Now();
+  co_await notice.Give(30s);
+  EXPECT_NEAR(Seconds(cluster.client.Now() - began), Seconds(expected), 1);
+}
+
+TEST(Notice, NeedsNoCoordinatorForAsLongAsAMaintenanceLasts) {
+  PlaySeeds({.machines = 3}, std::bind_front(StopAfterTheCoordinators, 3min, 0s));
+  for (const Duration maintenance : {0s, 60s})
+    PlaySeeds({.machines = 3}, std::bind_front(StopAfterTheCoordinators, maintenance, 30s));
+}
 
 Task<> LeaveDuringAPause(bool of_coordinator, Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 200'000, 40);

@@ -65,6 +65,14 @@ Task<> LeaveForGood(Cluster& cluster, size_t machine) {
   Destroy(cluster, machine);
 }
 
+Task<> StopMetadataHost(Cluster& cluster, size_t index, Duration limit) {
+  const Machine without_workers;
+  LeavingNode node = AsLeaving(cluster, without_workers);
+  node.own_coordinator = node.coordinators[index];
+  co_await Within(cluster.client, limit, "the stop", GiveNotice(cluster, std::move(node)));
+  cluster.coordinators[index].Halt(false);
+}
+
 Task<> Maintain(ApiClient& api, std::string worker, Duration length) {
   HttpRequest request{.method = "PUT", .path = "/v1/workers/" + worker + "/maintenance"};
   request.body = nlohmann::json{{"seconds", length / 1s}}.dump();

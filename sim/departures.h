@@ -22,6 +22,7 @@ void RestartCoordinators(Cluster& cluster);
 // As `node --drain-on-term` does, but for the stop. It must end by itself within `limit`.
 Task<> Leave(Cluster& cluster, size_t machine, Duration limit);
 
+Task<> StopMetadataHost(Cluster& cluster, size_t index, Duration limit);  // With the stop.
 Task<> LeaveForGood(Cluster& cluster, size_t machine);
 Task<> Maintain(ApiClient& api, std::string worker, Duration length);
 Task<> GoAwayInMaintenance(Cluster& cluster, ApiClient& api, size_t machine);

@@ -9,7 +9,6 @@
 
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/records.h"
-#include "cluster/worker/notice.h"
 #include "runtime/base/bytes.h"
 
 namespace eshuf::sim {
@@ -98,6 +97,11 @@ Task<> Reboot(Host& clock, Machine& machine, Duration lasts) {
   for (Server& worker : machine.workers) worker.Resume(false);
 }
 
+Task<bool> HoldsData(const Machine& machine) {
+  co_return std::ranges::any_of(machine.workers,
+                                [](const Server& one) { return !one.disk.BlobPaths().empty(); });
+}
+
 }  // namespace
 
 Task<> SetDraining(Cluster& cluster, Machine& machine, bool draining) {
@@ -158,15 +162,21 @@ Task<> ReplaceDisks(Cluster& cluster, Machine& machine) {
   co_await SetDraining(cluster, machine, false);
 }
 
-Task<> GiveNotice(Cluster& cluster, const Machine& machine) {
-  std::vector<std::string> coordinators;
-  coordinators.reserve(cluster.coordinators.size());
-  for (const Server& one : cluster.coordinators) coordinators.push_back(one.Address(kRpcPort));
-  std::vector<std::string> workers;
-  workers.reserve(machine.workers.size());
-  for (const Server& one : machine.workers) workers.push_back(one.process.name());
+LeavingNode AsLeaving(const Cluster& cluster, const Machine& machine) {
+  LeavingNode node{.holds_data = [&machine] { return HoldsData(machine); }};
+  for (const Server& one : cluster.coordinators) node.coordinators.push_back(one.Address(kRpcPort));
+  for (const Server& one : machine.workers) node.workers.push_back(one.process.name());
+  return node;
+}
+
+Task<> GiveNotice(Cluster& cluster, LeavingNode node) {
   RpcClient rpc(cluster.client, MakeClusterPass(std::string(kSecret)));
-  co_await eshuf::GiveNotice(rpc, std::move(coordinators), std::move(workers));
+  NoticeGiver notice(rpc, std::move(node));
+  co_await notice.Give(24h);
+}
+
+Task<> GiveNotice(Cluster& cluster, const Machine& machine) {
+  return GiveNotice(cluster, AsLeaving(cluster, machine));
 }
 
 Task<> Restore(ApiClient& api, const nlohmann::json& backup, size_t entries_max) {

@@ -6,6 +6,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "runtime/base/task.h"
+#include "cluster/worker/notice.h"
 #include "sim/cluster.h"
 #include "sim/strikes.h"
 
@@ -25,7 +26,10 @@ Task<bool> AwaitDrained(Cluster& cluster, Host& host, Machine& machine, Duration
 // Drains the machine, gives it empty disks, and takes it back.
 Task<> ReplaceDisks(Cluster& cluster, Machine& machine);
 
+LeavingNode AsLeaving(const Cluster& cluster, const Machine& machine);
+
 // Waits as a node with --drain-on-term does, but for its deadline.
+Task<> GiveNotice(Cluster& cluster, LeavingNode node);
 Task<> GiveNotice(Cluster& cluster, const Machine& machine);
 
 // As `eshuf restore` does, unless it is interrupted after that many entries.

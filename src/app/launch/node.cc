@@ -13,6 +13,7 @@
 #include "app/launch/process_lock.h"
 #include "app/launch/process_main.h"
 #include "app/launch/status.h"
+#include "cluster/store/blob_store.h"
 #include "cluster/worker/notice.h"
 #include "runtime/base/bytes.h"
 #include "runtime/io/address.h"
@@ -141,9 +142,35 @@ Task<> UntilSigint(RealHost& host) {
   while (LatestInterrupt() != SIGINT) co_await host.Interrupted();
 }
 
-Task<> OutOfTime(Host& host, Duration limit) {
-  co_await host.Sleep(limit);
-  host.Log("drain_given_up", "its time is up");
+bool MayHaveBlobs(const std::filesystem::path& folder) {
+  try {
+    return std::ranges::any_of(std::filesystem::recursive_directory_iterator(folder / kBlobsFolder),
+                               [](const auto& entry) { return !entry.is_directory(); });
+  } catch (const std::filesystem::filesystem_error&) {
+    return true;
+  }
+}
+
+Task<bool> AnyHasBlobs(Host& host, std::vector<std::filesystem::path> folders) {
+  bool any = true;
+  co_await host.Offload([&] { any = std::ranges::any_of(folders, MayHaveBlobs); });
+  co_return any;
+}
+
+LeavingNode AsLeaving(Host& host, const LaunchFolder& folder, const Settings& settings) {
+  LeavingNode node;
+  for (const std::string& base : settings.coordinators) {
+    node.coordinators.push_back(AddressAt(base, kRpcPort));
+  }
+  if (settings.named_host >= 0) node.own_coordinator = node.coordinators.at(settings.named_host);
+  std::vector<std::filesystem::path> folders;
+  for (const ProcessId process : settings.Processes()) {
+    if (process.role != Role::kWorker) continue;
+    node.workers.push_back(settings.name_prefix + process.Name());
+    folders.push_back(folder.DataOf(process));
+  }
+  node.holds_data = [&host, folders] { return AnyHasBlobs(host, folders); };
+  return node;
 }
 
 // The processes of a node, from its start until it is told to stop.
@@ -181,24 +208,12 @@ class Node {
 
   // A process that got the signal too is restarted meanwhile.
   Task<> UntilDrained(Settings settings) {
-    co_await UntilInterrupted();
-    if (LatestInterrupt() != SIGTERM || options_->drain_seconds == 0 || settings.workers == 0)
-      co_return;
-    std::vector<std::string> coordinators;
-    coordinators.reserve(settings.coordinators.size());
-    for (const std::string& base : settings.coordinators) {
-      coordinators.push_back(AddressAt(base, kRpcPort));
-    }
-    std::vector<std::string> workers;
-    for (const ProcessId process : settings.Processes()) {
-      if (process.role == Role::kWorker) workers.push_back(settings.name_prefix + process.Name());
-    }
+    if (options_->drain_seconds == 0) co_return co_await UntilInterrupted();
     RpcClient rpc(*host_, MakeClusterPass(secret_));
-    TaskGroup ends(*host_);
-    ends.Spawn(UntilSigint(*host_));
-    ends.Spawn(OutOfTime(*host_, options_->drain_seconds * 1s));
-    ends.Spawn(GiveNotice(rpc, std::move(coordinators), std::move(workers)));
-    co_await ends.JoinAny();
+    NoticeGiver notice(rpc, AsLeaving(*host_, *folder_, settings));
+    co_await Race(*host_, UntilInterrupted(), notice.FollowMaintenance());
+    if (LatestInterrupt() != SIGTERM) co_return;
+    co_await Race(*host_, UntilSigint(*host_), notice.Give(options_->drain_seconds * 1s));
   }
 
   RealHost* host_;

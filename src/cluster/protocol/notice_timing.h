@@ -11,15 +11,20 @@ inline constexpr Duration kNoticePatience = 3s;
 // A coordinator follows the drain for this long after a notice.
 inline constexpr Duration kNoticeRepeatedWithin = 10s;
 
-// Coordinators and workers that have been silent for this long are taken to have been stopped. That
-// outlasts a reboot, and the notice of a spot machine.
+// A cluster can stop without a worker that has been silent for this long, which outlasts a reboot.
 inline constexpr Duration kNoticeSilenceMax = 3min;
 
-// So are coordinators whose hosts refuse all calls for longer than one takes to restart.
-inline constexpr Duration kNoticeRefusalMax = 15s;
+// Nodes that are stopped within this time are stopped at once. A metadata host stays for so long,
+// so that it can tell the others.
+inline constexpr Duration kStopSpread = 5s;
+
+// A node asks this often whether its workers are in maintenance.
+inline constexpr Duration kMaintenanceNewsPeriod = 2s;
 
 // Neither side gives up for one lost notice.
 static_assert(2 * (kNoticePatience + kHeartbeatInterval) < kNoticeRepeatedWithin);
-static_assert(kNoticeRepeatedWithin < kNoticeRefusalMax && kNoticeRefusalMax < kNoticeSilenceMax);
+
+// Nodes hear of a maintenance that began just before the metadata hosts were stopped.
+static_assert(2 * kMaintenanceNewsPeriod < kStopSpread);
 
 }  // namespace eshuf

@@ -18,7 +18,6 @@
 namespace eshuf {
 namespace {
 
-constexpr const char* kBlobs = "blobs";
 constexpr const char* kDrafts = "drafts";
 constexpr uint32_t kMagic = 0x32425345;         // "ESB2", where 2 is the version.
 constexpr uint32_t kMagicOfWoven = 0x31575345;  // "ESW1", three bits or more from the others.
@@ -37,7 +36,7 @@ struct Trailer {
   }
 };
 
-std::string FolderOf(OwnerId owner) { return fmt::format("{}/{:016x}", kBlobs, owner); }
+std::string FolderOf(OwnerId owner) { return fmt::format("{}/{:016x}", kBlobsFolder, owner); }
 
 bool IsBlobName(const std::string& name) {
   const auto plain = [](unsigned char c) { return std::isalnum(c) != 0 || c == '-'; };
@@ -274,9 +273,9 @@ BlobStore::BlobStore(Disk& disk) : disk_(&disk) {
   Succeeds([&] { Tidy(); });
   // A process that died between a rename and its sync left names that look durable and are not.
   const auto sync = [&] {
-    disk.MakeFolder(kBlobs);
+    disk.MakeFolder(kBlobsFolder);
     for (const OwnerId owner : Owners()) disk.SyncFolder(FolderOf(owner));
-    disk.SyncFolder(kBlobs);
+    disk.SyncFolder(kBlobsFolder);
     disk.SyncFolder("");
   };
   synced_at_start_ = Succeeds(sync);
@@ -314,13 +313,13 @@ void BlobStore::Tidy() {
 void BlobStore::SyncNames(OwnerId owner) {
   if (NamesUnsynced(owner) == 0 && synced_at_start_) return;
   disk_->SyncFolder(FolderOf(owner));
-  disk_->SyncFolder(kBlobs);
+  disk_->SyncFolder(kBlobsFolder);
   if (!synced_at_start_) disk_->SyncFolder("");
 }
 
 std::vector<OwnerId> BlobStore::Owners() {
   std::vector<OwnerId> owners;
-  for (const std::string& name : disk_->List(kBlobs)) {
+  for (const std::string& name : disk_->List(kBlobsFolder)) {
     if (const auto owner = ParseWholeNumber(name, 16)) owners.emplace_back(*owner);
   }
   return owners;

@@ -28,6 +28,8 @@ namespace eshuf {
 // Blobs of version 1 have larger pages.
 inline constexpr uint64_t kPageBytes = 4 * kKiB;
 
+inline constexpr const char* kBlobsFolder = "blobs";  // Within a worker's folder.
+
 // What a readable blob adds to BlobStore::NameSum.
 uint64_t HashOfBlobName(std::string_view name);
 

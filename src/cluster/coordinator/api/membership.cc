@@ -16,6 +16,7 @@
 #include "cluster/coordinator/fleet/forgetting.h"
 #include "cluster/coordinator/fleet/register.h"
 #include "cluster/coordinator/heal/report.h"
+#include "cluster/protocol/notice.pb.h"
 #include "cluster/protocol/notice_timing.h"
 #include "runtime/base/task_group.h"
 
@@ -46,6 +47,7 @@ class Membership {
         register_(coordinator.host, coordinator.catalog.unfenced, *roster_,
                   [this] { return RegisterOfOldRelease(*meta_); }) {
     coordinator.server.Handle(*this, &Membership::HearNotice);
+    coordinator.server.Handle(*this, &Membership::TellMaintenance);
   }
 
   Task<> Run() {
@@ -68,6 +70,7 @@ class Membership {
 
   // A worker in maintenance is expected back, so its data stays.
   Task<pb::NoticeReply> HearNotice(const pb::Notice& notice) {
+    if (notice.you_stop_too()) stopping_until_ = coordinator_->host.Now() + kNoticeRepeatedWithin;
     co_await roster_->Settled();
     co_await roster_->DrainsKnown();
     std::set<std::string_view> unheard(notice.workers().begin(), notice.workers().end());
@@ -83,12 +86,26 @@ class Membership {
       if (!wait.empty()) reply.set_waits_for(wait);
     }
     if (!unheard.empty()) reply.set_waits_for(fmt::format("{} to answer", *unheard.begin()));
-    reply.set_in_vain(ClusterStops());
+    reply.set_all_stop(coordinator_->host.Now() < stopping_until_ && AllWorkersStop());
     co_return reply;
   }
 
-  // Otherwise a silent worker may come back, and take the data.
-  [[nodiscard]] bool ClusterStops() const {
+  Task<pb::Maintenance> TellMaintenance(const pb::AskMaintenance& question) {
+    co_await roster_->Settled();
+    co_await roster_->DrainsKnown();
+    std::set<std::string_view> others(question.workers().begin(), question.workers().end());
+    int64_t first_end = INT64_MAX;
+    for (const auto [id, until] : roster_->maintenance()) {
+      const Member* const worker = roster_->Find(id);
+      if (worker == nullptr || worker->duty != Duty::kMaintained) continue;
+      if (others.erase(worker->name()) > 0) first_end = std::min(first_end, until);
+    }
+    pb::Maintenance answer;
+    if (others.empty()) answer.set_seconds_left(first_end - roster_->clock().UnixSeconds());
+    co_return answer;
+  }
+
+  [[nodiscard]] bool AllWorkersStop() const {
     const auto stays = [this](const auto& entry) {
       const Member& worker = *entry.second;
       return roster_->Silence(worker.id()) < kNoticeSilenceMax && !worker.gave_notice &&
@@ -154,6 +171,7 @@ class Membership {
   MetaStore* meta_;
   Register register_;
   Instant asked_until_ = Instant::min();
+  Instant stopping_until_ = Instant::min();  // Its own node's notice lapses like any other.
   nlohmann::json drains_ = nlohmann::json::object();  // As in the healer's report.
 };
 
