@@ -159,7 +159,8 @@ Task<> LeaveBeforeASuccessorIsUp(bool with_a_metadata_host, Cluster& cluster, Ap
 
 TEST(Notice, WaitsForASuccessorWhenAllWorkersHaveIt) {
   for (const bool with_a_metadata_host : {false, true})
-    PlaySeeds({.coordinators = 3}, std::bind_front(LeaveBeforeASuccessorIsUp, with_a_metadata_host));
+    PlaySeeds({.coordinators = 3},
+              std::bind_front(LeaveBeforeASuccessorIsUp, with_a_metadata_host));
 }
 
 Task<> LeaveWhileCoordinatorsAreDown(bool power_lost, Cluster& cluster, ApiClient& api) {

@@ -5,8 +5,8 @@
 #include <cstdint>
 #include <nlohmann/json_fwd.hpp>
 
-#include "runtime/base/task.h"
 #include "cluster/worker/notice.h"
+#include "runtime/base/task.h"
 #include "sim/cluster.h"
 #include "sim/strikes.h"
 

@@ -43,18 +43,20 @@ def start(make_nodes):
     for nodes in made:
         for node in nodes.running.values():
             node.send_signal(signal.SIGINT)
+            node.wait()
 
 
-@pytest.mark.parametrize("stopped", [[1, 2], [0, 1]], ids=["all workers", "the coordinator"])
-def test_a_notice_waits_for_what_comes_in_time(start, stopped):
+@pytest.mark.parametrize("lacking", ["a successor", "the coordinator too"])
+def test_a_notice_waits_for_what_comes_in_time(start, lacking):
     nodes = start(named=1, workers=2)
-    for index in stopped:
+    if lacking == "the coordinator too":
+        nodes.running[0].terminate()
+        await_stop(nodes, 0)
+    for index in 1, 2:
         nodes.running[index].terminate()
     with pytest.raises(subprocess.TimeoutExpired):
-        nodes.running[1].wait(25 if 0 in stopped else 8)
-    if 0 in stopped:
-        await_stop(nodes, 0)
-        nodes.running[2].terminate()
+        nodes.running[1].wait(20)
+    if lacking == "the coordinator too":
         launch(nodes, 0)
     launch(nodes, 3)
     await_stop(nodes, 1, 2)
@@ -62,6 +64,7 @@ def test_a_notice_waits_for_what_comes_in_time(start, stopped):
         assert "node_drained" in log_of(nodes, index)
         shutil.rmtree(nodes.folder / f"n{index}")
         launch(nodes, index)
+    nodes.await_workers(3)
     job = nodes.json("submit", "data", "--seed=1", "--wait")["job"]
     assert nodes.run("cat", job) == b"".join(reference.shuffle(RECORDS, "1"))
 

@@ -18,6 +18,7 @@ namespace {
 
 constexpr Duration kPause = 100ms;
 constexpr Duration kFailureRemembered = 5min;
+constexpr size_t kCauseBytesMax = 2000;
 
 // Long enough for an export, whose workers each rest after a failure before they ask again.
 constexpr Duration kRefusalLasts = 3 * kRestAfterFailure;
@@ -90,10 +91,16 @@ void Rebuilder::UrgeDocument(JobId job) { DemandFor(job).waited_for = true; }
 
 bool Rebuilder::IsRebuilding(JobId job) const {
   const auto demand = demands_.find(job);
-  const auto failed = failed_at_.find(job);
+  const auto failed = failures_.find(job);
   return demand != demands_.end() && demand->second.rebuilding &&
-         (failed == failed_at_.end() || host_->Now() - failed->second > kFailureRemembered ||
-          failed->second < coordinator_->reread_progressed);
+         (failed == failures_.end() || host_->Now() - failed->second.at > kFailureRemembered ||
+          failed->second.at < coordinator_->reread_progressed);
+}
+
+std::string Rebuilder::FailureOf(JobId job) const {
+  const auto failed = failures_.find(job);
+  if (failed == failures_.end() || host_->Now() - failed->second.at > kFailureRemembered) return "";
+  return failed->second.cause;
 }
 
 // The work is not that of the request that has started it, and does not take its place in lines.
@@ -290,7 +297,7 @@ Task<> Rebuilder::Remake(Epoch epoch, SegmentList lost) {
                       ? RemakeSegments(*coordinator_, std::move(spec), std::move(lost))
                       : RemakeEpoch(*coordinator_, std::move(spec), epoch.job.document());
   co_await Race(*host_, std::move(remake), std::move(withdrawal));
-  failed_at_.erase(JobId(epoch.job.id()));
+  failures_.erase(JobId(epoch.job.id()));
   refusals_.erase(JobId(epoch.job.id()));
 }
 
@@ -300,9 +307,9 @@ Task<> Rebuilder::UntilUnclaimed(std::string prefix, Duration pause) {
 
 Task<> Rebuilder::NoteFailure(JobId job, Error error) {
   const Instant now = host_->Now();
-  std::erase_if(failed_at_,
-                [now](const auto& old) { return now - old.second > kFailureRemembered; });
-  failed_at_[job] = now;
+  std::erase_if(failures_,
+                [now](const auto& old) { return now - old.second.at > kFailureRemembered; });
+  failures_[job] = {.at = now, .cause = std::string(error.what()).substr(0, kCauseBytesMax)};
   const Holding epoch{Holding::kEpoch, job};
   if (co_await IsRemoved(*coordinator_, epoch)) co_return;
   host_->Log("rebuild_failed", "job {}: {}", IdText(job), error.what());

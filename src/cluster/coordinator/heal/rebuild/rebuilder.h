@@ -50,6 +50,9 @@ class Rebuilder {
   // given blocks, which may take long after a large loss.
   [[nodiscard]] bool IsRebuilding(JobId job) const;
 
+  // For a reader that is still waiting: why the latest rebuild has failed, or empty.
+  [[nodiscard]] std::string FailureOf(JobId job) const;
+
  private:
   // What this coordinator does for one epoch's readers. Segments are named by their first cell.
   struct Demand {
@@ -57,6 +60,10 @@ class Rebuilder {
     std::set<uint32_t> lost;  // Those of the latest round.
     bool rebuilding = false;
     bool waited_for = false;  // If not, the losses only lie ahead of readers.
+  };
+  struct Failure {
+    Instant at;
+    std::string cause;
   };
   struct Refusal {
     std::set<uint32_t> cells;
@@ -95,7 +102,7 @@ class Rebuilder {
   std::map<JobId, Demand> demands_;
   std::set<JobId> looking_ahead_;
   std::map<JobId, ReaderPlace> at_sole_holders_;
-  std::map<JobId, Instant> failed_at_;
+  std::map<JobId, Failure> failures_;
   std::map<JobId, Refusal> refusals_;
   Semaphore wanted_rounds_;
   Semaphore round_ahead_{1};
