@@ -34,6 +34,9 @@ inline constexpr int kRenewalsInAGrant = 4;
 inline constexpr Duration kRenewalGapMin = 500ms;
 inline constexpr Duration kRenewalPatience = 2500ms;
 
+// A load from a pipe looks this often for holders that are gone. Many parts must each ask less.
+constexpr Duration MendingPeriod(uint32_t parts) { return 4s * (1 + (parts / 100)); }
+
 // A worker that reads a file sends a step at least this often. A client waits so long for one, and
 // a coordinator, which has lost blocks read again, a little longer.
 inline constexpr Duration kUnitStepInterval = 500ms;

@@ -105,9 +105,11 @@ void Setbacks::GiveUpIfLate(Duration grace) {
 }
 
 Task<> BlockSender::Store(pb::LoadedBlock& loaded, BlobBytes bytes) {
+  storing_.insert(&loaded);
   co_await AdoptLeftovers(loaded);
   Setbacks setbacks(*session_);
   co_await Finish(loaded, bytes, setbacks);
+  storing_.erase(&loaded);
 }
 
 // A worker that is asked to fetch a block that it has only checks its copy, and signs for it.

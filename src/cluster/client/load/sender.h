@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <map>
 #include <optional>
+#include <set>
 #include <string_view>
 #include <utility>
 #include <vector>
@@ -76,6 +77,10 @@ class BlockSender {
   // For bytes that only the holders have. False if none of them seems able to give a copy.
   Task<bool> Replicate(pb::LoadedBlock& loaded);
 
+  [[nodiscard]] bool IsStoring(const pb::LoadedBlock& loaded) const {
+    return storing_.contains(&loaded);
+  }
+
  private:
   using Link = std::pair<WorkerId, WorkerId>;  // In order of id.
 
@@ -102,6 +107,7 @@ class BlockSender {
   uint64_t measured_bytes_ = 0;  // Those calls had at least half as many, and at most twice.
   Instant last_success_;
   std::map<Link, Instant> failed_links_;
+  std::set<const pb::LoadedBlock*> storing_;  // A Store that fails ends the load.
 };
 
 }  // namespace eshuf

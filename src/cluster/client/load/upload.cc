@@ -4,10 +4,10 @@
 #include <filesystem>
 #include <map>
 #include <numeric>
-#include <set>
 #include <utility>
 #include <vector>
 
+#include "cluster/client/load/mender.h"
 #include "cluster/client/load/repair.h"
 #include "cluster/client/load/sources.h"
 #include "cluster/client/load/stored_part.h"
@@ -21,8 +21,6 @@
 
 namespace eshuf {
 namespace {
-
-constexpr size_t kRepairsAtOnce = 64;
 
 pb::UploadRequest RequestFor(const AddOptions& options) {
   pb::UploadRequest request;
@@ -103,7 +101,7 @@ class Upload {
     } else {
       std::vector<size_t> all(part_->units.size());
       std::iota(all.begin(), all.end(), 0);
-      co_await loader_->Load(std::move(all));
+      co_await mender_.MendDuring(loader_->Load(std::move(all)));
     }
     if (part_->keys) co_await part_->keys->CheckPart();
     if (session_->sending()) reply = co_await Seal();
@@ -136,7 +134,7 @@ class Upload {
     while (true) {
       // This finds out quickly which workers are gone, and which coordinator answers.
       co_await session_->Renew();
-      co_await ReplaceLostCopies();
+      co_await mender_.MendAll();
       const std::string bytes = WholeList().SerializeAsString();
       pb::LoadedBlock list;
       if (!bytes.empty()) {
@@ -150,9 +148,7 @@ class Upload {
       }
       const pb::SealReply& reply = sealed.value();
       if (!reply.copies_missing()) co_return reply;
-      lost_ = {reply.lost().begin(), reply.lost().end()};
-      doubted_.clear();
-      for (const pb::Blob& blob : reply.doubted()) doubted_[blob.name()] = blob;
+      mender_.NoteRefusal(reply);
       session_->placer().ForgetSilences();
       if (setbacks.any()) co_await session_->host().Sleep(500ms);
       setbacks.Note(
@@ -191,78 +187,12 @@ class Upload {
     return has_source ? unit->beyond_workers : "";
   }
 
-  [[nodiscard]] bool AnyHolderHasLeft() const {
-    const auto has_lost_one = [this](const pb::LoadedBlock& loaded) {
-      const auto has_left = [this](WorkerId holder) {
-        return !session_->placer().IsOffered(holder);
-      };
-      return !loaded.block().has_in_place() &&
-             std::ranges::any_of(HoldersOf(loaded.block().blob()), has_left);
-    };
-    const auto is_hit = [&](const LoadedUnit& unit) {
-      return std::ranges::any_of(unit.list.blocks(), has_lost_one);
-    };
-    return std::ranges::any_of(part_->units, is_hit) ||
-           (part_->keys && std::ranges::any_of(part_->keys->stored(), has_lost_one));
-  }
-
-  // Workers may have died, or come back with less, since they gave their receipts.
-  Task<> ReplaceLostCopies() {
-    if (AnyHolderHasLeft()) co_await part_->leftovers.Find(*session_);
-    std::set<size_t> to_read_again;
-    co_await ForEach(session_->host(), part_->units.size(), kRepairsAtOnce,
-                     [&](size_t unit) { return MendUnit(unit, to_read_again); });
-    co_await loader_->Load({to_read_again.begin(), to_read_again.end()});
-    if (!part_->keys) co_return;
-    for (pb::LoadedBlock& keys : part_->keys->stored()) co_await Mend(keys, /*repeatable=*/false);
-  }
-
-  Task<> MendUnit(size_t unit, std::set<size_t>& to_read_again) {
-    for (pb::LoadedBlock& loaded : *part_->units[unit].list.mutable_blocks()) {
-      if (loaded.block().has_in_place()) continue;
-      co_await Mend(loaded, loader_->source().repeatable());
-      if (loaded.receipts().empty()) to_read_again.insert(unit);
-    }
-  }
-
-  // If no copy can be had, a blob that cannot be made again keeps its absent holders: one may come
-  // back, and one that is draining can still give a copy. Any other is left without holders.
-  Task<> Mend(pb::LoadedBlock& loaded, bool repeatable) {
-    pb::LoadedBlock mended = WithPresentHolders(loaded);
-    if (co_await part_->sender.Replicate(mended)) {
-      loaded = std::move(mended);
-    } else if (repeatable) {
-      loaded.mutable_block()->mutable_blob()->clear_holders();
-      loaded.clear_receipts();
-    } else if (lost_.contains(loaded.block().blob().name())) {
-      throw Error(ErrorKind::kUnavailable,
-                  "the workers have lost every copy of some of this load's data: run it again");
-    } else {
-      co_await part_->sender.Replicate(loaded);
-    }
-  }
-
-  [[nodiscard]] pb::LoadedBlock WithPresentHolders(pb::LoadedBlock loaded) const {
-    auto& holders = *loaded.mutable_block()->mutable_blob()->mutable_holders();
-    const auto doubted = doubted_.find(loaded.block().blob().name());
-    for (int index = holders.size() - 1; index >= 0; --index) {
-      const WorkerId holder(holders[index]);
-      const bool counts =
-          doubted == doubted_.end() || std::ranges::count(doubted->second.holders(), holder) == 0;
-      if (counts && session_->placer().IsPresent(holder)) continue;
-      holders.erase(holders.begin() + index);
-      loaded.mutable_receipts()->DeleteSubrange(index, 1);
-    }
-    return loaded;
-  }
-
   PartLoad* part_;
   UploadSession* session_;
   UnitLoader* loader_;
   Inputs* inputs_;  // If the records come from files.
   Identities identities_;
-  std::map<std::string, pb::Blob> doubted_;  // As in the last SealReply. So is the next.
-  std::set<std::string> lost_;
+  Mender mender_{*part_, *loader_};
   AddResult result_;
 };
 

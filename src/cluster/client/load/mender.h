@@ -1,0 +1,50 @@
+// Replaces the copies that a load loses before its part is recorded. No document lists them yet, so
+// the healer does not.
+#pragma once
+
+#include <cstddef>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/client/load/units.h"
+#include "runtime/base/signal.h"
+#include "runtime/base/task.h"
+
+namespace eshuf {
+
+class Mender {
+ public:
+  Mender(PartLoad& part, UnitLoader& loader)
+      : part_(&part), session_(&part.session), loader_(&loader) {}
+
+  // Runs `load`, and mends meanwhile if the input can be read only once.
+  Task<> MendDuring(Task<> load);
+
+  // Once all units are loaded. Workers may have died, or come back with less, since they gave their
+  // receipts.
+  Task<> MendAll();
+
+  // For the next MendAll.
+  void NoteRefusal(const pb::SealReply& reply);
+
+ private:
+  Task<> LoadAndRest(Task<> load);
+  Task<> KeepMending();
+  [[nodiscard]] std::vector<pb::LoadedBlock*> BlobsOfAbsentHolders() const;
+  Task<> MendUnit(size_t unit, std::set<size_t>& to_read_again);
+  Task<> Mend(pb::LoadedBlock& loaded, bool repeatable);
+  Task<> TryToMend(pb::LoadedBlock& loaded);
+  Task<bool> CopyFromPresentHolders(pb::LoadedBlock& loaded);
+
+  PartLoad* part_;
+  UploadSession* session_;
+  UnitLoader* loader_;
+  std::map<std::string, pb::Blob> doubted_;  // As in the last SealReply. So is the next.
+  std::set<std::string> lost_;
+  Semaphore rounds_{1};
+  bool is_loaded_ = false;
+};
+
+}  // namespace eshuf
