@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 #include <optional>
+#include <ranges>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -15,6 +16,7 @@
 #include "cluster/coordinator/core/source/probe.h"
 #include "cluster/coordinator/core/source/stretches.h"
 #include "cluster/coordinator/core/withdrawn_roots.h"
+#include "cluster/coordinator/fleet/held_blobs.h"
 #include "cluster/coordinator/fleet/steps.h"
 #include "cluster/protocol/digests.h"
 #include "cluster/protocol/ids.h"
@@ -232,8 +234,15 @@ Task<HttpResponse> JoinParts(CoordinatorContext& coordinator, const ApiCall& cal
   Semaphore::Permit turn;
   if (request.upload().parts() > 1) turn = co_await coordinator.joining.Acquire();
   const StoredDataset upload = co_await FindUpload(coordinator, call.caller, request.upload());
-  if (upload->state() == pb::DatasetRecord::READY) {
-    turn.reset();
+  const bool is_ready = upload->state() == pb::DatasetRecord::READY;
+  if (is_ready) turn.reset();
+  // A seal speaks only for its own part, and for its own time.
+  if (upload->parts() > 1 || request.upload().bytes_sent() == 0) {
+    const auto workers = std::views::keys(coordinator.fleet.roster.members());
+    std::vector<WorkerId> all(workers.begin(), workers.end());
+    co_await TestDisks(coordinator.fleet, std::move(all));
+  }
+  if (is_ready) {
     co_await RequireStillWhole(coordinator, upload.record);
     co_return ProtobufResponse(pb::JoinReply());
   }

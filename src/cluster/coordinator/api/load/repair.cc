@@ -2,6 +2,8 @@
 
 #include <memory>
 #include <optional>
+#include <set>
+#include <string_view>
 #include <utility>
 
 #include "cluster/coordinator/api/load/calls.h"
@@ -58,6 +60,18 @@ Task<pb::BlockList> FetchList(CoordinatorContext& coordinator, const pb::RepairR
   co_return list;
 }
 
+// No drain waits for a repair, so that ends only once its blocks are on workers that stay.
+void RequireCopiesOfSent(const PackedDataset& document, const pb::BlockList& list,
+                         const Survey& survey, uint32_t copies) {
+  std::set<std::string_view> sent;
+  for (const pb::LoadedBlock& loaded : list.blocks()) sent.insert(loaded.block().blob().name());
+  for (const pb::Block& block : document.items()) {
+    if (!sent.contains(block.blob().name()) || survey.Of(block.blob()).good.size() >= copies)
+      continue;
+    throw Error(ErrorKind::kUnavailable, "workers that were sent blocks have left, or are leaving");
+  }
+}
+
 }  // namespace
 
 Task<bool> NeedsRepair(CoordinatorContext& coordinator, const StoredDataset& upload,
@@ -90,7 +104,14 @@ Task<HttpResponse> RepairPart(CoordinatorContext& coordinator, const ApiCall& ca
           std::make_shared<const PackedDataset>(MendedDocument(*document, place, standing, list));
       reply = LossesOf(*document, place, standing);
     });
-    if (mended->pieces() == document->pieces()) co_return ProtobufResponse(reply);
+    if (mended->pieces() == document->pieces()) {
+      const uint32_t copies = CopiesOfBlocks(coordinator, standing.cached);
+      if (reply.blocks().empty() && !list.blocks().empty()) {
+        co_await coordinator.host.Offload(
+            [&] { RequireCopiesOfSent(*document, list, survey, copies); });
+      }
+      co_return ProtobufResponse(reply);
+    }
     if (standing.cached) co_await RequireSeenByAll(coordinator, upload->team(), list.files());
     co_await PublishDocument(coordinator, HoldingOf(upload), DocumentOf(upload, *part),
                              std::move(mended));
