@@ -7,7 +7,7 @@ from epochs import fetch, make_records
 
 import eshuf
 import reference
-from harness import write_records
+from harness import Team, write_records
 
 
 @pytest.fixture(scope="module")
@@ -38,6 +38,15 @@ def test_files_left_in_place_get_all_copies_before_the_commit(cluster, tmp_path,
     status = cluster.json("submit", name, "--seed", 1, "--wait")
     assert status["all_copies"]
     assert holder_counts(cluster, status["job"]) == {2}
+
+
+def test_so_does_a_cache_whose_root_is_withdrawn(cluster, tmp_path, name, records):
+    team = Team(cluster, name, cluster.json("team", "add", name, "--root", tmp_path)["token"])
+    team.run("dataset", "add", "data", write_records(tmp_path / "a.txt", records), "--cache")
+    cluster.run("team", "set", name, "--no-roots")
+    status = team.json("submit", "data", "--seed", 1, "--wait")
+    cluster.run("team", "set", name, "--root", tmp_path)
+    assert status["all_copies"]
 
 
 def test_no_spare_is_a_request_of_its_own(cluster, tmp_path, name):

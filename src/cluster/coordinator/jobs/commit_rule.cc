@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "cluster/coordinator/core/holdings/search.h"
+#include "cluster/coordinator/core/withdrawn_roots.h"
 #include "cluster/coordinator/fleet/survey.h"
 #include "cluster/coordinator/jobs/admission.h"
 #include "cluster/coordinator/jobs/top_up.h"
@@ -23,23 +24,32 @@ constexpr int kSetbacksMax = 2;
 // Of all the datasets of a job.
 struct Standing {
   uint32_t owed = 0;
-  bool in_place = false;
+  bool unsure = false;        // One is in place, or is a cache whose files may not be read.
   std::set<OwnerId> lacking;  // Those with fewer copies.
   uint64_t bytes_missing = 0;
   bool whole_with_silent = true;
 };
 
+Task<> WeighCache(CoordinatorContext& coordinator, const StoredDataset& cache, Standing& all) {
+  if (cache->team() == kAdminTeam) co_return;
+  const auto document =
+      co_await OrUnavailable(coordinator.documents.Dataset(cache->contents().document()));
+  const Result<> allowed =
+      co_await Try(RequireRootsOfLoad(coordinator, cache->team(), *document, /*cached=*/true));
+  all.unsure |= !allowed.ok();
+}
+
 // A document that healing has saved on few machines leaves an older one on the silent ones, so only
 // the blobs that it lists must be whole with those.
 Task<> WeighOne(CoordinatorContext& coordinator, const StoredDataset& dataset, Standing& all) {
-  if (dataset->contents().cached()) co_return;
+  if (dataset->contents().cached()) co_return co_await WeighCache(coordinator, dataset, all);
   const Fleet& fleet = coordinator.fleet;
   const pb::Blob& document = dataset->contents().document();
   const BlobList listed(co_await OrUnavailable(coordinator.documents.Dataset(document)));
   BlobList blobs = listed;
   blobs.Append(BlobList(document));
   const Redundancy found = co_await RedundancyOf(fleet, document, std::move(blobs));
-  all.in_place |= dataset->contents().in_place();
+  all.unsure |= dataset->contents().in_place();
   if (found.apart >= all.owed || !all.lacking.emplace(dataset->id()).second) co_return;
   all.bytes_missing += found.BytesMissing(all.owed);
   const bool is_whole = fleet.roster.MachinesWritable() < all.owed &&
@@ -92,7 +102,7 @@ std::set<WorkerId> SilentWorkers(const Roster& roster) {
 CopyGoal GoalFor(const CoordinatorContext& coordinator, const pb::JobRecord& job,
                  const Standing& standing) {
   const Roster& roster = coordinator.fleet.roster;
-  uint32_t copies = standing.in_place ? roster.CopiesOwed(job.copies()) : 1;
+  uint32_t copies = standing.unsure ? roster.CopiesOwed(job.copies()) : 1;
   if (!standing.lacking.empty()) {
     copies = std::max(
         copies, standing.whole_with_silent ? roster.CopiesWritable(standing.owed) : standing.owed);

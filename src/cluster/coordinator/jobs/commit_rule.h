@@ -21,11 +21,12 @@ uint32_t CopiesOfEpoch(const pb::JobRecord& job, const std::vector<StoredDataset
                        uint32_t copies);
 
 // One, unless the datasets cannot stand in for the epoch. Files that were left in place may change,
-// so their epochs need all their copies. A stored dataset may be short of copies, and those on
-// silent machines do not count, nor those that share a rack needlessly. It is then given them at
-// once if that is cheaper; otherwise the epoch gets as many as the dataset should have. If too few
-// machines take data for that, each gets a copy, and the dataset's copies on the silent ones must
-// make up the rest. Failing that, the goal is beyond reach, and the job has to wait.
+// so their epochs need all their copies, as do those of a cache whose root is withdrawn. A stored
+// dataset may be short of copies, and those on silent machines do not count, nor those that share a
+// rack needlessly. It is then given them at once if that is cheaper; otherwise the epoch gets as
+// many as the dataset should have. If too few machines take data for that, each gets a copy, and
+// the dataset's copies on the silent ones must make up the rest. Failing that, the goal is beyond
+// reach, and the job has to wait.
 //
 // An epoch of one small segment gets its spares at once if it can, since that costs less than
 // storing its document a second time.
