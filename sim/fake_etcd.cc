@@ -1,6 +1,8 @@
 #include "sim/fake_etcd.h"
 
+#include <algorithm>
 #include <map>
+#include <span>
 #include <utility>
 
 namespace eshuf::sim {
@@ -10,37 +12,14 @@ constexpr Duration kTimeoutMax = 3s;
 constexpr Duration kLateWriteMax = 8s;
 constexpr size_t kDeposed = 0;  // Also the member that every coordinator asks first.
 
-// One read, as it goes to the members.
-struct Question {
-  std::string key;
-  std::optional<int64_t> changed_after;
-  size_t limit;
-  std::map<int64_t, MetaPage> answers;  // By revision, since the store keeps no history.
-};
-
-Task<MetaPage> Answer(FakeEtcd& etcd, Question& question, size_t member, int64_t revision) {
-  const auto& [key, changed_after, limit, answers] = question;
-  MetaListing answer;
-  if (member == kDeposed && etcd.deposed) {
-    answer.revision = etcd.deposed->revision;
-    if (answer.revision < etcd.store.revision()) etcd.world->Count("hit_stale_read");
-    for (const MetaEntry& entry : etcd.deposed->entries) {
-      const bool wanted = changed_after
-                              ? entry.key.starts_with(key) && entry.revision > *changed_after
-                              : entry.key == key;
-      if (changed_after && entry.key.starts_with(key)) ++answer.count;
-      if (wanted && answer.entries.size() < limit) answer.entries.push_back(entry);
-    }
-  } else if (changed_after) {
-    answer = etcd.store.ListSome(key, *changed_after, limit);
-  } else {
-    if (auto entry = co_await etcd.store.Get(key)) answer.entries.push_back(*entry);
-    answer.revision = etcd.store.revision();
-  }
-  if (revision > answer.revision) throw Error(ErrorKind::kConflict, "etcd: a future revision");
-  if (revision != 0) co_return answers.at(revision);
-  co_return question.answers[answer.revision] = {
-      .entries = std::move(answer.entries), .count = answer.count, .revision = answer.revision};
+MetaPage PageOf(const MetaListing& all, const KeyRange& range, size_t entries_max) {
+  MetaPage page{.count = all.count, .revision = all.revision};
+  const auto first = std::ranges::lower_bound(all.entries, range.begin, {}, &MetaEntry::key);
+  const std::span rest(first, all.entries.end());
+  const std::span taken = rest.first(std::min({rest.size(), range.limit, entries_max}));
+  page.entries.assign(taken.begin(), taken.end());
+  page.more = taken.size() < rest.size();
+  return page;
 }
 
 Task<std::optional<int64_t>> Apply(FakeEtcd& etcd, MetaTransaction transaction) {
@@ -87,31 +66,74 @@ Task<std::optional<int64_t>> FakeEtcdClient::Commit(MetaTransaction transaction)
   co_return co_await Call(Apply(*etcd_, std::move(transaction)));
 }
 
-Task<MetaListing> FakeEtcdClient::Read(std::string key, std::optional<int64_t> changed_after,
-                                       size_t limit) {
-  Question question{.key = std::move(key), .changed_after = changed_after, .limit = limit};
+// All pages of one listing, or one key.
+struct FakeEtcdClient::Reading {
+  std::string key;  // Or prefix.
+  size_t entries_max = SIZE_MAX;
+  std::map<int64_t, MetaListing> history;  // By revision, since the store keeps none.
+};
+
+Task<MetaPage> FakeEtcdClient::Answer(Reading& reading, const KeyRange& range, size_t member,
+                                      int64_t revision) {
+  const std::string& key = reading.key;
+  MetaListing now;
+  if (member == kDeposed && etcd_->deposed) {
+    now.revision = etcd_->deposed->revision;
+    if (now.revision < etcd_->store.revision()) etcd_->world->Count("hit_stale_read");
+    for (const MetaEntry& entry : etcd_->deposed->entries) {
+      if (range.end.empty() ? entry.key != key : !entry.key.starts_with(key)) continue;
+      if (!range.end.empty()) ++now.count;
+      if (entry.revision > range.changed_after) now.entries.push_back(entry);
+    }
+  } else if (!range.end.empty()) {
+    now = etcd_->store.ListSome(key, range.changed_after, reading.entries_max);
+  } else {
+    if (auto entry = co_await etcd_->store.Get(key)) now.entries.push_back(*entry);
+    now.revision = etcd_->store.revision();
+  }
+  if (revision > now.revision) throw Error(ErrorKind::kConflict, "etcd: a future revision");
+  if (revision != 0 && range.begin != key) {
+    etcd_->world->Count("hit_further_page");
+    // A store that has been swapped for an older one knows nothing of that compaction.
+    if (revision < etcd_->compacted && etcd_->compacted <= now.revision)
+      throw Error(ErrorKind::kConflict, "etcd: a compacted revision");
+  }
+  if (revision == 0) {
+    revision = now.revision;
+    reading.history[revision] = std::move(now);
+  }
+  co_return PageOf(reading.history.at(revision), range, etcd_->page_entries_max);
+}
+
+Task<MetaPage> FakeEtcdClient::Read(Reading& reading, KeyRange range, int64_t revision,
+                                    bool everyone) {
   reads_.BeginWith(kDeposed);
-  MetaPage page = co_await reads_.Run([&](size_t member, int64_t revision) {
-    return Call(Answer(*etcd_, question, member, revision));
-  });
-  co_return MetaListing{
-      .entries = std::move(page.entries), .revision = page.revision, .count = page.count};
+  const MajorityReads::Read ask = [&](size_t member, int64_t at) {
+    return Call(Answer(reading, range, member, at));
+  };
+  co_return co_await reads_.Run(ask, revision, everyone);
 }
 
 Task<std::optional<MetaEntry>> FakeEtcdClient::Get(std::string key) {
-  MetaListing answer = co_await Read(std::move(key), std::nullopt);
-  if (answer.entries.empty()) co_return std::nullopt;
-  co_return std::move(answer.entries.front());
+  Reading reading{.key = key};
+  KeyRange range{.begin = std::move(key)};
+  MetaPage page = co_await Read(reading, std::move(range));
+  if (page.entries.empty()) co_return std::nullopt;
+  co_return std::move(page.entries.front());
 }
 
 Task<MetaListing> FakeEtcdClient::List(std::string prefix, int64_t changed_after) {
-  return Read(std::move(prefix), changed_after);
+  Reading reading{.key = prefix};
+  const EtcdPages::Read read = std::bind_front(&FakeEtcdClient::Read, this, std::ref(reading));
+  co_return co_await ListInPages(*caller_, read, sizes_, std::move(prefix), changed_after);
 }
 
 Task<MetaGlimpse> FakeEtcdClient::Glimpse(std::string prefix) {
-  const MetaListing listing = co_await Read(std::move(prefix), 0, 1);
-  if (listing.entries.empty()) co_return MetaGlimpse();
-  co_return MetaGlimpse{.count = listing.count, .first = listing.entries.front()};
+  Reading reading{.key = prefix, .entries_max = 1};
+  KeyRange range = KeyRange::Under(std::move(prefix));
+  const MetaPage page = co_await Read(reading, std::move(range));
+  if (page.entries.empty()) co_return MetaGlimpse();
+  co_return MetaGlimpse{.count = page.count, .first = page.entries.front()};
 }
 
 Task<int64_t> FakeEtcdClient::GrantLease(Duration time_to_live) {
@@ -124,6 +146,9 @@ Task<bool> FakeEtcdClient::RenewLease(int64_t lease) {
 
 Task<> FakeEtcdClient::RevokeLease(int64_t lease) { return Call(etcd_->store.RevokeLease(lease)); }
 
-Task<> FakeEtcdClient::Compact(int64_t revision) { return Call(etcd_->store.Compact(revision)); }
+Task<> FakeEtcdClient::Compact(int64_t revision) {
+  co_await Call(etcd_->store.Compact(revision));
+  etcd_->compacted = revision;
+}
 
 }  // namespace eshuf::sim

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "cluster/coordinator/meta/etcd_pages.h"
 #include "cluster/coordinator/meta/majority_reads.h"
 #include "cluster/coordinator/meta/memory_meta_store.h"
 #include "sim/process.h"
@@ -21,6 +22,10 @@ struct FakeEtcd {
 
   int quorum_losses = 0;  // No call is answered unless this is 0.
   int doubt_percent = 0;  // Of writes: they time out, and were applied, will be, or never are.
+
+  // So that the few entries of a run fill several pages.
+  size_t page_entries_max = SIZE_MAX;
+  int64_t compacted = 0;  // The history before it is gone.
 
   // While it is set, one of the three members answers reads from this, as a deposed leader may.
   std::optional<MetaListing> deposed;
@@ -49,13 +54,15 @@ class FakeEtcdClient final : public MetaStore {
   Task<> Travel(FakeNetwork& from, FakeNetwork& to);
   Task<> TimeOut();
 
-  // `key` is a whole key, or with `changed_after` a prefix.
-  Task<MetaListing> Read(std::string key, std::optional<int64_t> changed_after,
-                         size_t limit = SIZE_MAX);
+  struct Reading;
+  Task<MetaPage> Read(Reading& reading, KeyRange range, int64_t revision = 0,
+                      bool everyone = false);
+  Task<MetaPage> Answer(Reading& reading, const KeyRange& range, size_t member, int64_t revision);
 
   FakeEtcd* etcd_;
   Process* caller_;
   MajorityReads reads_;
+  EntrySizes sizes_;
 };
 
 }  // namespace eshuf::sim

@@ -91,6 +91,9 @@ void Ledger::JobChanged(const Job& job) {
     world_->Count("path_job_taken_over");
     faults_->Notice(Moment::kJobTakenOver);
   }
+  if (job.state() == Job::FAILED && before.state() != Job::FAILED && LacksInput(job)) {
+    lacked_input_.emplace(job.id());
+  }
   if (job.has_document()) {
     confirmed_[OwnerId(job.id())].clear();
     NoteConfirmed<pb::Epoch>(job.document());
@@ -106,6 +109,13 @@ void Ledger::JobChanged(const Job& job) {
   const bool has_spares = Shortfall<pb::Epoch>(job.document(), {0, 2}, true).empty();
   world_->Count(has_spares ? "path_commit_on_more_copies" : "path_commit_on_one_copy");
   faults_->Notice(Moment::kCommitApplied);
+}
+
+bool Ledger::LacksInput(const Job& job) const {
+  return std::ranges::any_of(job.datasets(), [this](const Job::Input& input) {
+    const pb::Blob& document = datasets_.at(OwnerId(input.id())).contents().document();
+    return !Shortfall<pb::Dataset>(document, {1, 1}, true).empty();
+  });
 }
 
 // Healing may save a dataset's document on fewer machines, while silent ones keep an older one.

@@ -22,6 +22,9 @@ class Ledger {
 
   [[nodiscard]] bool EverCommitted(JobId job) const { return committed_.contains(job); }
 
+  // Whether, when the job failed, some of its input was on no disk that a document lists for it.
+  [[nodiscard]] bool LackedInput(JobId job) const { return lacked_input_.contains(job); }
+
   // Each of these names something that is still amiss, or is empty.
   [[nodiscard]] std::string UnfinishedJob() const;
   [[nodiscard]] std::string MissingCopy() const;
@@ -55,6 +58,7 @@ class Ledger {
 
   // Empty if the epoch, or else all that it can be made from, is on that many machines.
   [[nodiscard]] std::string Exposure(const pb::JobRecord& job, int machines) const;
+  [[nodiscard]] bool LacksInput(const pb::JobRecord& job) const;
   [[nodiscard]] int MachinesWith(const std::string& path, const Server* except) const;
   [[nodiscard]] int MachinesWithADocumentOf(OwnerId owner) const;
   [[nodiscard]] std::string BlockLeftShortBy(const Server& retired) const;
@@ -87,6 +91,7 @@ class Ledger {
   std::map<OwnerId, std::set<std::string>> confirmed_;     // Paths of blocks or segments, by owner.
   std::map<std::string, Instant> loads_;  // When each that is under way began, by its key.
   std::set<JobId> committed_;
+  std::set<JobId> lacked_input_;
   std::set<OwnerId> live_;
   std::set<OwnerId> finished_;
 };

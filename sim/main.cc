@@ -41,6 +41,7 @@ bool ReachedAll(const Counts& totals) {
                                   "fault_two_machines_lost_once_healed",
                                   "fault_restore_interrupted",
                                   "hit_disk_filled_up",
+                                  "hit_further_page",
                                   "hit_read_failed",
                                   "hit_write_to_read_only_disk",
                                   "hit_wrong_blob_planted",

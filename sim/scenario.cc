@@ -199,6 +199,7 @@ Scenario DrawScenario(uint64_t seed) {
   if (dice.Percent(2)) DrainTheOnlySpareMachine(dice, scenario);
   if (dice.Percent(25)) scenario.racks = dice.Between(2, 4);
   if (dice.Percent(8)) scenario.cluster.memory_bytes = {kRelayWorkerBytes};
+  if (dice.Percent(30)) scenario.page_entries_max = dice.Between(1, 3);
   return scenario;
 }
 

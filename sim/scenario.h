@@ -114,6 +114,8 @@ struct Scenario {
   // The machines are dealt to so many racks, if any. Once all has healed, one rack is destroyed.
   uint32_t racks = 0;
 
+  size_t page_entries_max = SIZE_MAX;  // See FakeEtcd.
+
   // How long after the last fault any request may still be without its answer.
   Duration recovery_max = 45s;
 };

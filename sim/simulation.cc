@@ -35,6 +35,7 @@ class Simulation {
     for (size_t index = 0; scenario.racks > 0 && index < cluster_.machines.size(); ++index) {
       cluster_.machines[index].rack = fmt::format("r{}", index % scenario.racks);
     }
+    cluster_.etcd.page_entries_max = scenario.page_entries_max;
     cluster_.client.Start(Run());
     operator_.Spawn(Operate(cluster_, faults_.losses, director_));
   }

@@ -19,9 +19,6 @@ using Fate = JobPlan::Fate;
 // Finding out that data is gone for good takes longer than any recovery.
 constexpr Duration kDespairMax = 300s;
 
-// A job must ride out trouble that lasts less than this.
-constexpr Duration kTroubleEndured = 50s;
-
 bool Mentions(std::string_view text, std::string_view words) {
   return text.find(words) != std::string_view::npos;
 }
@@ -59,7 +56,6 @@ Users::Users(Cluster& cluster, Faults& faults, const Ledger& ledger, const Scena
       recovery_max_(scenario.recovery_max),
       copies_(scenario.cluster.copies),
       shrinks_disks_(HasFault(scenario, "disks_cramped") || HasFault(scenario, "machine_small")),
-      input_may_seem_gone_(HasFault(scenario, "reads_failing") || HasFault(scenario, "drain")),
       api_(cluster.client, cluster.Api()) {
   for (const DatasetPlan& plan : scenario.datasets) {
     records_.emplace_back(plan);
@@ -154,7 +150,6 @@ Task<> Users::LiveJob(Job& job) {
   };
   while (!all(&Dataset::settled)) co_await progress_.Wait();
   co_await host_->Sleep(job.plan.submit_after);
-  job.troubled_before = faults_->troubled();
   if (all(&Dataset::exists)) {
     faults_->Notice(Moment::kSubmitted);
     co_await Insist("submitting", [&] { return Submit(job); });
@@ -226,7 +221,7 @@ Task<> Users::Submit(Job& job) {
   request.update(co_await SendExclusions(api_, excluded));
   const nlohmann::json first = co_await PostJob(request);
   const nlohmann::json again = co_await PostJob(request);
-  if (first.at("job") != again.at("job") && !MayFail(job)) {
+  if (first.at("job") != again.at("job") && !MayFail(first.at("job"))) {
     world_->Fail("one request made two jobs");
   }
   job.id = again.at("job");
@@ -252,11 +247,9 @@ void Users::NoteState(Job& job, const std::string& state_before, const std::stri
   if (state == "committed") faults_->Notice(Moment::kCommitReported);
 }
 
-// A job outwaits any silence. It gives its input up only if that cannot be read where it is, or if
-// its silent holders are being drained.
-bool Users::MayFail(const Job& job) const {
-  return faults_->losses.overdrawn() ||
-         (input_may_seem_gone_ && faults_->troubled() - job.troubled_before >= kTroubleEndured);
+// A job outwaits any fault that leaves its input on a disk.
+bool Users::MayFail(const std::string& job) const {
+  return faults_->losses.overdrawn() && ledger_->LackedInput(JobId(StoredId(job)));
 }
 
 Task<> Users::AwaitEnd(Job& job) {
@@ -269,7 +262,7 @@ Task<> Users::AwaitEnd(Job& job) {
     NoteState(job, before, status.value().at("state"));
     if (IsActive(job.state)) host_->Log("job_waiting", "{}", status.value().dump());
     const std::string error = status.value().value("error", "");
-    if (job.state == "failed" && (!MayFail(job) || Mentions(error, "too full"))) {
+    if (job.state == "failed" && (!MayFail(job.id) || Mentions(error, "too full"))) {
       world_->Fail("job {} failed without excuse: {}", job.id, error);
     }
   } while (IsActive(job.state));
@@ -319,7 +312,6 @@ Task<> Users::Read(Job& job, bool whole) {
 }
 
 Task<> Users::RunJob(Job& job) {
-  job.troubled_before = faults_->troubled();
   if (!co_await Insist("submitting", [&] { return Submit(job); })) co_return;
   co_await Insist("job " + job.id, [&] { return AwaitEnd(job); });
 }

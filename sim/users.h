@@ -46,8 +46,7 @@ class Users {
     ExpectedEpoch expected;
     std::string after;  // Of a sequel.
     std::string id;
-    std::string state;           // The latest that was reported.
-    Duration troubled_before{};  // Of Faults::troubled, when it was first submitted.
+    std::string state;  // The latest that was reported.
     bool cancel_sent = false;
     bool removal_sent = false;
   };
@@ -67,7 +66,7 @@ class Users {
   Task<nlohmann::json> PostJob(nlohmann::json request);
   Task<> Submit(Job& job);
   Task<> AwaitEnd(Job& job);
-  [[nodiscard]] bool MayFail(const Job& job) const;
+  [[nodiscard]] bool MayFail(const std::string& job) const;
   Task<> MeetFate(Job& job);
   Task<> Cancel(Job& job);
   Task<> ReadEarly(Job& job);
@@ -82,7 +81,6 @@ class Users {
   Duration recovery_max_;
   uint32_t copies_;
   bool shrinks_disks_;
-  bool input_may_seem_gone_;
   ApiClient api_;
   std::vector<Records> records_;
   std::vector<Dataset> datasets_;

@@ -87,20 +87,8 @@ Task<MetaGlimpse> EtcdMetaStore::Glimpse(std::string prefix) {
 }
 
 Task<MetaListing> EtcdMetaStore::List(std::string prefix, int64_t changed_after) {
-  KeyRange range = KeyRange::Under(prefix);
-  range.changed_after = changed_after;
-  MetaListing listing;
-  for (EtcdPages pages(*etcd_, std::move(range), sizes_.WidestUnder(prefix)); pages.more();) {
-    Result<MetaPage> read = co_await Try(pages.Next(listing.revision));
-    if (!read.ok()) sizes_.NoteFailure(prefix);
-    MetaPage& page = read.value();
-    sizes_.Note(prefix, page);
-    if (listing.revision == 0) listing.count = page.count;
-    listing.revision = page.revision;
-    std::ranges::move(page.entries, std::back_inserter(listing.entries));
-  }
-  if (changed_after == 0) sizes_.NoteWholeListing(prefix);
-  co_return listing;
+  return ListInPages(etcd_->host(), std::bind_front(&EtcdGateway::ReadKeys, etcd_), sizes_,
+                     std::move(prefix), changed_after);
 }
 
 Task<std::vector<MetaEntry>> EtcdMetaStore::ListFirst(std::string prefix, size_t limit) {

@@ -36,7 +36,12 @@ std::string KindOf(const std::string& key) {
 }  // namespace
 
 EtcdPages::EtcdPages(EtcdGateway& etcd, KeyRange range, std::optional<size_t> widest_bytes)
-    : etcd_(&etcd),
+    : EtcdPages(etcd.host(), std::bind_front(&EtcdGateway::ReadKeys, &etcd), std::move(range),
+                widest_bytes) {}
+
+EtcdPages::EtcdPages(Host& host, Read read, KeyRange range, std::optional<size_t> widest_bytes)
+    : host_(&host),
+      read_(std::move(read)),
       range_(std::move(range)),
       left_(range_.limit),
       is_foreseen_(widest_bytes.has_value()),
@@ -46,14 +51,14 @@ EtcdPages::EtcdPages(EtcdGateway& etcd, KeyRange range, std::optional<size_t> wi
 }
 
 Task<MetaPage> EtcdPages::Next(int64_t revision, bool everyone) {
-  Result<MetaPage> page = co_await Try(etcd_->ReadKeys(range_, revision, everyone));
+  Result<MetaPage> page = co_await Try(read_(range_, revision, everyone));
   const bool is_narrow = is_foreseen_ && EntriesThatFit(widest_bytes_) >= kFirstEntriesMax;
   const bool is_first = daring_ == 0;
   if (page.Is(ErrorKind::kUnavailable) && range_.limit > 1 && !(is_narrow && is_first)) {
     range_.limit = 1;
-    Task<MetaPage> read = etcd_->ReadKeys(range_, revision, everyone);
+    Task<MetaPage> read = read_(range_, revision, everyone);
     Result<MetaPage> one =
-        co_await Try(Within(etcd_->host(), kEtcdProbePatience, "etcd", std::move(read)));
+        co_await Try(Within(*host_, kEtcdProbePatience, "etcd", std::move(read)));
     if (one.ok()) page = std::move(one);
   }
   Turn(page.value());
@@ -87,6 +92,25 @@ void EntrySizes::Note(const std::string& prefix, const MetaPage& page) {
 void EntrySizes::NoteWholeListing(const std::string& prefix) {
   if (listed_.size() == kListedPrefixesMax) listed_.clear();
   listed_.insert(prefix);
+}
+
+Task<MetaListing> ListInPages(Host& host, EtcdPages::Read read, EntrySizes& sizes,
+                              std::string prefix, int64_t changed_after) {
+  KeyRange range = KeyRange::Under(prefix);
+  range.changed_after = changed_after;
+  MetaListing listing;
+  EtcdPages pages(host, std::move(read), std::move(range), sizes.WidestUnder(prefix));
+  while (pages.more()) {
+    Result<MetaPage> next = co_await Try(pages.Next(listing.revision));
+    if (!next.ok()) sizes.NoteFailure(prefix);
+    MetaPage& page = next.value();
+    sizes.Note(prefix, page);
+    if (listing.revision == 0) listing.count = page.count;
+    listing.revision = page.revision;
+    std::ranges::move(page.entries, std::back_inserter(listing.entries));
+  }
+  if (changed_after == 0) sizes.NoteWholeListing(prefix);
+  co_return listing;
 }
 
 }  // namespace eshuf

@@ -5,6 +5,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -16,9 +17,13 @@ namespace eshuf {
 
 class EtcdPages {
  public:
+  // As EtcdGateway::ReadKeys.
+  using Read = std::function<Task<MetaPage>(KeyRange range, int64_t revision, bool everyone)>;
+
   // `widest_bytes` is the size of the largest entry that the range is known to have, if anything is
   // known. At most `range.limit` entries are read in all.
   EtcdPages(EtcdGateway& etcd, KeyRange range, std::optional<size_t> widest_bytes = std::nullopt);
+  EtcdPages(Host& host, Read read, KeyRange range, std::optional<size_t> widest_bytes);
 
   [[nodiscard]] bool more() const { return more_; }
   [[nodiscard]] const std::string& next_key() const { return range_.begin; }
@@ -30,7 +35,8 @@ class EtcdPages {
  private:
   void Turn(const MetaPage& page);
 
-  EtcdGateway* etcd_;
+  Host* host_;
+  Read read_;
   KeyRange range_;
   size_t left_;
   bool is_foreseen_;
@@ -51,5 +57,9 @@ class EntrySizes {
   std::map<std::string, size_t> widest_;  // By kind of key.
   std::set<std::string> listed_;
 };
+
+// As MetaStore::List. All pages are of one revision.
+Task<MetaListing> ListInPages(Host& host, EtcdPages::Read read, EntrySizes& sizes,
+                              std::string prefix, int64_t changed_after);
 
 }  // namespace eshuf
