@@ -111,7 +111,7 @@ class Series:
 
     def _is_like(self, job: Fields, preview: Fields, *omitted: Omitted) -> bool:
         """Whether a listed job is the previewed one, with any of these exclusions."""
-        if any(job[key] != preview[key] for key in {"team", "dataset_ids"} & preview.keys()):
+        if any(job[key] != preview[key] for key in ("team", "dataset_ids")):
             return False
         try:
             if _outline(json.loads(self._api.call(f"/v1/jobs/{job['job']}"))) != _outline(preview):

@@ -1,6 +1,7 @@
 """A run of `Client.epochs` keeps to its own jobs and datasets."""
 
 import pytest
+from plain_epochs import client_of
 
 from eshuf import Client, RefusedError
 from harness import add_team
@@ -38,6 +39,15 @@ def test_a_run_with_exclusions_removes_its_own_epochs_at_its_quota(cluster, team
     cluster.run("team", "set", team.name, "--max-stored", "450kB")
     assert len([*client.epochs("web", range(4), exclude={"web": [3]}, **run)]) == 4
     assert kept.status()["state"] == "committed"
+
+
+def test_an_administrators_run_leaves_other_teams_epochs_alone(cluster, team, client, name):
+    cluster.run("dataset", "add", name, "-", input=RECORDS)
+    cluster.run("share", "dataset", name, team.name)
+    run = {"seed": 42, "mixture": [{"repeat": [0.5]}] * 4, "keep_last": 2}
+    next(client.epochs(f"admin/{name}", [0], **run))
+    list(client_of(cluster).epochs(name, range(2, 4), **run))
+    assert len(team.json("jobs")["jobs"]) == 1
 
 
 @pytest.mark.parametrize(
