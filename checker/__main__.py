@@ -50,6 +50,7 @@ def run(args: argparse.Namespace) -> None:
         export_bytes=int(args.export_mb * 1e6),
         sources=Storage(*args.cache) if args.cache else None,
         ranks=args.ranks,
+        unheld=True,
     )
     signal.pthread_sigmask(signal.SIG_BLOCK, {END, HOLD, GO_ON})
     with load.running(admin, history.Recorder(args.history), shape):
@@ -71,6 +72,10 @@ def drain(args: argparse.Namespace) -> None:
 
 def backup(args: argparse.Namespace) -> None:
     sys.exit(not _administrator(args).back_up(args.file))
+
+
+def loss(args: argparse.Namespace) -> None:
+    _administrator(args).note_loss()
 
 
 def restore(args: argparse.Namespace) -> None:
@@ -112,7 +117,7 @@ def main() -> None:
         return command
 
     command = recording(run, "add teams, run their load and record it")
-    command.epilog = "SIGUSR2 holds back all requests, and SIGCONT lets them go on."
+    command.epilog = "SIGUSR2 holds back most requests, and SIGCONT lets them go on."
     command.add_argument("--seconds", type=float, default=60, help="for faults; SIGUSR1 ends it")
     command.add_argument("--teams", type=int, default=30, help="on all client machines together")
     command.add_argument("--client", default="0/1", metavar="I/N", help="this one, of N machines")
@@ -138,6 +143,7 @@ def main() -> None:
     command = recording(drain, "drain machines; success means that they can be stopped for good")
     command.add_argument("machines", nargs="+")
     recording(backup, "back up the metadata").add_argument("file", type=Path)
+    recording(loss, "note that all metadata hosts are down, and will come back empty")
     recording(restore, "restore it").add_argument("file", type=Path)
     command = recording(disk, "after a run, wait until this machine's workers hold nothing")
     command.add_argument("folder", type=Path)

@@ -4,12 +4,15 @@ import json
 import os
 import random
 import threading
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 
+from checker import census, disks, history
 from checker.client import Answer, Client
+from checker.facts import History
 from checker.history import Event, Recorder, now
 from checker.patience import Patience, is_answered
 from checker.session import Session
@@ -57,8 +60,45 @@ class Administrator:
 
         return is_healed(self.patience.until(ask, is_healed))
 
+    def begin_census(self, after: str) -> None:
+        """Just after `healing`, a `drain` or a `notice` has ended, so that all copies are owed."""
+
+        def ask() -> Event:
+            begin, answer = now(), self.client.http("GET", "/v1/workers")
+            draining = [x["id"] for x in answer.json().get("workers", []) if x["draining"]]
+            answer = self.client.http("GET", "/v1/datasets") if answer.ok else answer
+            listed = answer.json().get("datasets", [])
+            ids = {f"{x['team']}/{x['name'].rpartition('/')[2]}": x["id"] for x in listed}
+            got = {"draining": draining, "datasets": ids}
+            return self._session.record("census", begin, answer, sent={"after": after}, got=got)
+
+        self.patience.until_ok(ask)
+
+    def look(self, nodes: Sequence[Path], pause_s: float = 0) -> None:
+        """Notes what these nodes hold, for the census that was begun last."""
+        self.recorder.add(self._look(nodes, pause_s))
+
+    def wait_for_copies(self) -> None:
+        """Looks until nothing is missing, since a worker may just have dropped a damaged copy."""
+        events = history.load([self.recorder.path])
+
+        def is_whole(look: Event) -> bool:
+            return not any(census.violations(History([*events, look])))
+
+        self.recorder.add(self.patience.until(partial(self._look, self.client.nodes, 0), is_whole))
+
+    def _look(self, nodes: Sequence[Path], pause_s: float) -> Event:
+        begin, found = now(), disks.look(nodes, pause_s)
+        return Event("look", "", begin, now(), got={"disks": found})
+
     def drain(self, machines: list[str]) -> bool:
         """Whether all their workers can now be stopped for good."""
+        return self._command_for_workers("drain", machines, "--wait")
+
+    def maintain(self, machines: list[str], seconds: int) -> bool:
+        return self._command_for_workers("maintain", machines, f"--for={seconds}s")
+
+    def _command_for_workers(self, kind: str, machines: list[str], flag: str) -> bool:
         while not (workers := self.client.http("GET", "/v1/workers").json().get("workers")):
             if self.patience.is_over():
                 return False
@@ -66,7 +106,7 @@ class Administrator:
         if not names:
             raise ValueError(f"no worker is on {machines}")
         with ThreadPoolExecutor(len(names)) as pool:
-            return all(list(pool.map(partial(self._command, "drain", flags=("--wait",)), names)))
+            return all(list(pool.map(partial(self._command, kind, flags=(flag,)), names)))
 
     def back_up(self, file: Path) -> bool:
         """Then ends a token, a dataset and a job that the backup holds, for `restore` to try."""
@@ -85,6 +125,10 @@ class Administrator:
         until_answered(partial(session.remove, job))
         until_answered(partial(session.remove_dataset, name))
         return self.patience.until_ok(partial(session.withdraw, grant)).ok
+
+    def note_loss(self) -> None:
+        """Of the metadata: after its hosts have stopped, and before they start again."""
+        self._session.record("loss", now(), Answer())
 
     def restore_half(self, file: Path) -> bool:
         """Sends what `eshuf restore` has sent if it is killed halfway."""
@@ -112,7 +156,7 @@ class Administrator:
                 self.patience.until(
                     partial(session.try_token, url), lambda e: is_answered(e) or e.status == 401
                 )
-        return True
+        return self._command("orphans", "--remove")
 
     def _command(self, kind: str, target: str, flags: tuple[str, ...] = ()) -> bool:
         def run() -> Event:

@@ -7,6 +7,7 @@ import random
 import subprocess
 import time
 import urllib.parse
+from collections.abc import Sequence
 from contextlib import closing
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -44,6 +45,7 @@ class Client:
     urls: list[str]
     token: str
     gate: Gate = field(default_factory=Gate)
+    nodes: Sequence[Path] = ()  # The cluster's folders, if all are on this machine.
 
     @property
     def environment(self) -> dict[str, str]:
@@ -72,7 +74,8 @@ class Client:
 
     def _is_ready(self, url: str, count: int) -> bool:
         workers = self.http("GET", f"{url}/v1/workers").json().get("workers", [])
-        return sum(x["live"] for x in workers) >= count and self.http("GET", f"{url}/readyz").ok
+        heard = sum(x["live"] for x in workers) >= count
+        return heard and self.http("GET", f"{url}/readyz?for_restore=1").ok
 
     def command(self, *words: object) -> Answer:
         try:

@@ -3,11 +3,13 @@
 from collections import Counter
 from collections.abc import Callable
 
+from checker import census
 from checker.facts import NEVER, History, Job
 from checker.history import FINAL_STATES
 
 RECENT_S = 2
 SEARCH_S = 20  # How long the search for moved data may usually take after a restore.
+_NO_REQUESTS = ("fault", "loss", "calm", "disk", "look", "log", "change-source", "mend-source")
 
 
 def _is_mixed(job: Job) -> bool:
@@ -31,6 +33,11 @@ def _was_retired(job: Job) -> bool:
     return job.retirement_due < NEVER and any(event.status == 404 for event in job.events)
 
 
+def _was_forgotten(job: Job) -> bool:
+    gone = (event for event in job.events if event.status == 404)
+    return any(job.forgotten < event.end < job.surely_removed for event in gone)
+
+
 def _lacked_spares_at(job: Job, time: float) -> bool:
     """Whether it was seen to commit just before, and to lack them."""
     told = [e for e in job.events if "all_copies" in e.got and job.surely_committed <= e.end < time]
@@ -51,8 +58,7 @@ def counts(history: History) -> dict[str, int]:
 
     return {
         "teams": len({event.team for event in history.events} - {""}),
-        "requests": len(history.events)
-        - len(history.of("fault", "calm", "disk", "log", "change-source", "mend-source")),
+        "requests": len(history.events) - len(history.of(*_NO_REQUESTS)),
         "datasets": len(history.datasets),
         "jobs": len(history.jobs),
         **{f"jobs {x}": sum(bool(j.showing(x)) for j in history.jobs) for x in FINAL_STATES},
@@ -73,8 +79,11 @@ def counts(history: History) -> dict[str, int]:
         "jobs under way at a fault": jobs(lambda job: any(map(job.under_way_at, faults))),
         "spares still due at a fault": jobs(lambda j: any(_lacked_spares_at(j, x) for x in faults)),
         "workers drained": len({e.sent["target"] for e in history.of("drain") if e.ok}),
+        "workers maintained": len({e.sent["target"] for e in history.of("maintain") if e.ok}),
+        **census.counts(history),
         "restores interrupted": len({e.sent["target"] for e in history.of("half-restore") if e.ok}),
         "restores": len(restores),
+        "jobs forgotten by a restore": jobs(_was_forgotten),
         "jobs just after a restore": jobs(
             lambda job: any(0 < job.submit.end - time < SEARCH_S for time in restores)
         ),

@@ -10,25 +10,27 @@ from pathlib import Path
 
 from checker.history import Recorder, now
 from checker.lab import Lab, open_lab
-from checker.steps import STEPS
-from checker.storm import LONGEST_S
+from checker.steps import STEPS, STORM_S
+from checker.storm import SHORT_S, draw_length, label
 
 CLIENT = "192.168.0.1"
 CORES_EACH = 4
 DISK_SIZE = "8G"
+COUNTED = ("lose-drained", "notice", "maintain", "restore")  # Also after these, copies are counted.
 
 
 class Drill:
-    def __init__(self, lab: Lab, folder: Path, flags: list[str]) -> None:
-        self.lab, self.folder, self.flags = lab, folder, flags
+    def __init__(self, lab: Lab, folder: Path, flags: list[str], storm_s: float) -> None:
+        self.lab, self.folder, self.storm_s = lab, folder, storm_s
+        self.flags = [*flags, f"--storm-seconds={storm_s}"]
         for machine in lab.machines:
             image = machine.folder.with_suffix(".image")
             machine.shell(f"""mkfs.ext4 -q -m 0 -E lazy_journal_init {image} {DISK_SIZE} >/dev/null
                               mount -o loop,discard,noinit_itable {image} {machine.folder}
                               rm {image}""")
 
-    def run(self) -> None:
-        *steps, stop = STEPS
+    def run(self, left_out: list[str]) -> None:
+        *steps, stop = (step for step in STEPS if step not in left_out)
         try:
             for step in steps:
                 if step == "watch":
@@ -36,6 +38,8 @@ class Drill:
                 self._take(step)
                 for machine in self.lab.machines if step == "watch" else []:
                     machine.heal()
+                for extra in ("calm", "count") if step in COUNTED else ():
+                    self._take(extra)
         finally:
             self._take(stop)
 
@@ -45,7 +49,7 @@ class Drill:
         for machine in self.lab.machines:
             machine.drop_from(majority if machine in minority else minority)
 
-    def _break_links(self) -> None:
+    def _break_links(self, seconds: float) -> None:
         machines = random.sample(self.lab.machines, len(self.lab.machines))
         count = random.randint(1, len(machines) // 4)
         few, others = machines[:count], machines[count:]
@@ -60,10 +64,11 @@ class Drill:
                 machine.drop_from(others)
         for machine in others if kind == "a partition" else []:
             machine.drop_from(few)
-        time.sleep(random.uniform(1, LONGEST_S))
+        time.sleep(seconds)
         if sum(machine.heal() for machine in machines):
-            Recorder(self.folder / "notes-0/links.jsonl").note_fault(f"storm: {kind}", begin)
-        time.sleep(random.uniform(1, LONGEST_S))
+            name = label(f"storm: {kind}", seconds)
+            Recorder(self.folder / "notes-0/links.jsonl").note_fault(name, begin)
+        time.sleep(random.uniform(*SHORT_S))
 
     def _take(self, step: str) -> None:
         machines, cores = self.lab.machines, sorted(os.sched_getaffinity(0))
@@ -85,7 +90,7 @@ class Drill:
             )
         processes = list(map(subprocess.Popen, commands))
         while step == "storm" and any(process.poll() is None for process in processes):
-            self._break_links()
+            self._break_links(draw_length(began + self.storm_s - time.monotonic()))
         failures = sum(process.wait() != 0 for process in processes)
         print(f"{step:<16}{time.monotonic() - began:4.0f} s", flush=True)
         if failures:
@@ -101,12 +106,15 @@ def main() -> None:
     parser.add_argument("eshuf", type=Path)
     parser.add_argument("folder", type=Path, help="a new one, for the disks and the histories")
     parser.add_argument("--machines", type=int, default=20, help="with workers")
+    parser.add_argument("--storm-seconds", type=float, default=STORM_S)
+    parser.add_argument("--without", nargs="+", default=[], choices=STEPS, metavar="STEP")
     args, flags = parser.parse_known_args()
     eshuf, folder = args.eshuf.resolve(), args.folder.resolve()
     folder.mkdir()
     os.environ["PYTHONPATH"] = str(Path(__file__).parents[1] / "python")
     with open_lab(eshuf, folder, args.machines) as lab:
-        Drill(lab, folder, [*flags, f"--eshuf={eshuf}", f"--secret-file={folder}/secret"]).run()
+        flags += [f"--eshuf={eshuf}", f"--secret-file={folder}/secret"]
+        Drill(lab, folder, flags, args.storm_seconds).run(args.without)
     histories = folder.glob("notes-*/*.jsonl")
     sys.exit(subprocess.call([sys.executable, "-m", "checker", "check", *histories]))
 

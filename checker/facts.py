@@ -69,6 +69,7 @@ def _series(submit: Event) -> str:
 @dataclass
 class Dataset:
     events: list[Event] = field(default_factory=list)
+    forgotten: float = NEVER  # When a restore may have taken it.
 
     def parts(self) -> list[list[Event]]:
         adds = [event for event in self.events if event.kind == "add"]
@@ -84,7 +85,8 @@ class Dataset:
         return max(first_end(e for e in sends if e.ok) for sends in self.parts())
 
     def earliest_removal(self) -> float:
-        return first_begin(e for e in self.events if e.kind == "remove-dataset")
+        removals = (event for event in self.events if event.kind == "remove-dataset")
+        return min(first_begin(removals), self.forgotten)
 
     def surely_removed(self) -> float:
         return first_end(e for e in self.events if e.kind == "remove-dataset" and e.ok)
@@ -104,13 +106,14 @@ class Job:
         self.events = [event for event in events if event.team == self.submit.team]
         self.strangers = [event for event in events if event.team != self.submit.team]
         self.earliest_retirement = self.retirement_due = NEVER  # By `keep_last` or an expiry.
+        self.forgotten = NEVER  # When a restore may have taken it.
         self.surely_removed = first_end(event for event in self.of("remove") if event.ok)
         self.surely_committed = first_end(self.showing("committed"))
         self.surely_ended = first_end(self.showing(*FINAL_STATES))
 
     @property
     def earliest_removal(self) -> float:
-        return min(first_begin(self.of("remove")), self.earliest_retirement)
+        return min(first_begin(self.of("remove")), self.earliest_retirement, self.forgotten)
 
     def retire(self, submits: list[Event], jobs: list["Job"]) -> None:
         """Takes the submissions and the jobs of its series, in order."""
@@ -161,8 +164,38 @@ class History:
                 by_job[event.job].append(event)
             if "dataset" in event.sent:
                 self.datasets[event.team, event.sent["dataset"]].events.append(event)
-        self.jobs = [Job(its) for its in by_job.values()]
+        backups = [event.begin for event in self.of("backup") if event.ok]
+        self._rollbacks = [
+            (max(x for x in backups if x < loss.begin), loss.begin) for loss in self.of("loss")
+        ]
+        self.jobs = [Job(self._without_reruns(its)) for its in by_job.values()]
         self._retire_jobs()
+        for job in self.jobs:
+            job.forgotten = self.undoing(job.submit)
+        for dataset in self.datasets.values():
+            added = (next((e for e in sends if e.ok), None) for sends in dataset.parts())
+            dataset.forgotten = min(map(self.undoing, filter(None, added)), default=NEVER)
+
+    def undoing(self, event: Event) -> float:
+        """When the metadata was lost, if the backup may lack what this event did or saw."""
+        losses = (loss for backup, loss in self._rollbacks if backup < event.end)
+        return min((loss for loss in losses if event.begin < loss), default=NEVER)
+
+    def _without_reruns(self, events: list[Event]) -> list[Event]:
+        """A job that commits after a backup runs again, and cannot be read meanwhile."""
+        commits = [event for event in events if state_shown(event) == "committed"]
+        if not commits:
+            return events
+        loss = self.undoing(min(commits, key=lambda event: event.end))
+        again = first_end(event for event in commits if event.begin > loss)
+
+        def is_of_rerun(event: Event) -> bool:
+            is_refused = event.status in (0, 409) and not state_shown(event)
+            is_read = event.kind in ("read", "manifest")
+            shows = is_refused if is_read else state_shown(event) in ("queued", "running")
+            return shows and loss < event.end and event.begin < again
+
+        return [events[0], *(event for event in events[1:] if not is_of_rerun(event))]
 
     def of(self, *kinds: str) -> list[Event]:
         return [event for event in self.events if event.kind in kinds]

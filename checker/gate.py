@@ -1,4 +1,4 @@
-"""Holds back all requests for a while, as between a backup and its restore."""
+"""Holds back requests that must not be forgotten, between a backup and the loss of the metadata."""
 
 import signal
 import threading
@@ -8,7 +8,7 @@ from contextlib import contextmanager
 # The signals that a load heeds, and what it says.
 END, HOLD, GO_ON = signal.SIGUSR1, signal.SIGUSR2, signal.SIGCONT
 BEGUN = "The first datasets are in: faults may begin."
-HELD = "No request is under way, and none begins until SIGCONT."
+HELD = "Until SIGCONT, only requests are made that a restore may forget."
 
 
 class Gate:

@@ -24,7 +24,7 @@ class Event:
     """A request that was `sent` at `begin`, and what the client had `got` by `end`.
 
     kind             sent                              got
-    add              dataset, part, parts, data
+    add              dataset, part, parts, data, cache
     remove-dataset   dataset
     change-source    dataset, file (it is about to be spoilt)
     mend-source      dataset, file (it is back, and has been added again)
@@ -44,13 +44,18 @@ class Event:
     token            (tried after a restore; `grant` names it if it was revoked)
     drain            target, a worker
     notice           target, a machine (`ok` if it was drained in time)
+    maintain         target, a worker
+    orphans          (they are removed)
     backup, restore  target, a file
     half-restore     target, a file
     disk             target, a machine's folder        blobs, examples
     healing                                            counts of what is missing, outdated
+    census           after: healing, drain or notice   the ids of datasets and of draining workers
+    look             (for the latest census)           disks, as in disks.py
     memory                                             name, peak_rss_bytes, memory_bytes
     log              (of one machine)                  crashes, paths
     fault            name, clock_error_s
+    loss             (of the metadata; noted once no host runs, and before one starts again)
     calm             (faults are over for this team, which now reads all that it has)
 
     Datasets NAME#1 and NAME#2 had the same name, one after the other.

@@ -125,7 +125,8 @@ class Lab:
             ]
         token = subprocess.check_output([program, "token", "--secret-file", secret], text=True)
         urls = [f"http://{host.address}:7400" for host in self.named]
-        self.admin = Client(program, urls, token.strip())
+        nodes = [Path(f"/proc/{x.pid}/root{x.folder}") for x in self.workers]  # With its mounts.
+        self.admin = Client(program, urls, token.strip(), nodes=nodes)
 
     def start(self) -> None:
         for machine in self.machines:

@@ -14,12 +14,14 @@ from checker.administrator import Administrator
 from checker.client import Client
 from checker.endings import Endings
 from checker.exports import Exports
+from checker.gate import Gate
 from checker.history import FINAL_STATES, Event, Recorder
 from checker.patience import Patience
 from checker.retention import Retention
 from checker.session import Session
 from checker.sources import ChangingSource
 from checker.storage import Storage
+from checker.unheld import Unheld
 
 DATASETS_KEPT = 3
 EPOCHS_KEPT = 5
@@ -39,6 +41,7 @@ class Shape:
     export_bytes: int = 3_000_000
     sources: Storage | None = None  # If there is one, all datasets are caches of files there.
     ranks: int = 0  # With which each team also trains, on files in `storage`.
+    unheld: bool = False  # Whether the first team also has work that the gate does not hold back.
 
 
 @dataclass
@@ -109,8 +112,13 @@ class Team:
             training = Training(self.session, self.patience, draw, storage, self.shape.ranks)
             training.run(self.stop, max(self.size // 2, TOKEN_BYTES_MIN))
 
+    def pass_the_gate(self) -> None:
+        if self.shape.unheld:
+            session = replace(self.session, client=replace(self.session.client, gate=Gate()))
+            Unheld(session, self.patience, self._draw_for("unheld")).run(self.stop)
+
     def finish(self) -> None:
-        """Shuffles each dataset once more, then reads, verifies and removes every epoch."""
+        """Shuffles each dataset once more, then reads and verifies every epoch."""
         self.session.note_calm()
         for dataset in self.datasets:
             self._submit({"datasets": [dataset], "seed": "last", "epoch": 0, "shards": 2})
@@ -118,6 +126,8 @@ class Team:
             self._follow(job)
             if job.state == "committed":
                 self.patience.read_and_verify(self.session, job.name)
+
+    def clear(self) -> None:
         for job in self.jobs[:]:
             self._remove(job)
         for dataset in [COMMON, *self.datasets]:
@@ -267,11 +277,11 @@ def running(admin: Client, recorder: Recorder, shape: Shape) -> Iterator[list[Te
     guest = add_team("guest")
     administrator = Administrator(admin, recorder, patience)
 
-    with ThreadPoolExecutor(1 + len(teams) * (6 + shape.readers)) as pool:
+    with ThreadPoolExecutor(2 + len(teams) * (6 + shape.readers)) as pool:
         patience.allow(shape.patience_seconds)
         list(pool.map(Team.prepare, teams))
         patience.allow(float("inf"))
-        loops = [pool.submit(administrator.watch_memory, stop)]
+        loops = [pool.submit(administrator.watch_memory, stop), pool.submit(teams[0].pass_the_gate)]
         loops += [pool.submit(x) for team in teams for x in (team.write, team.retain, team.export)]
         loops += [pool.submit(x) for team in teams for x in (team.change_sources, team.train)]
         loops += [pool.submit(team.end_things, guest) for team in teams]
@@ -286,7 +296,11 @@ def running(admin: Client, recorder: Recorder, shape: Shape) -> Iterator[list[Te
             stop.set()
             admin.gate.open()
         wait(loops)
-        administrator.wait_for_healing()
+        if counts_copies := administrator.wait_for_healing() and admin.nodes:
+            administrator.begin_census("healing")
         list(pool.map(Team.finish, teams))
+        if counts_copies:
+            administrator.wait_for_copies()
+        list(pool.map(Team.clear, teams))
         for loop in loops:  # Last, so that a failure of the checker leaves a whole history.
             loop.result()

@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from itertools import chain, groupby, pairwise
 
-from checker import content
+from checker import census, content
 from checker.facts import (
     NEVER,
     REFUSAL_MEMORY_S,
@@ -22,7 +22,7 @@ from checker.history import FINAL_STATES, Event
 
 COMMAND_PATIENCE_S = 60
 START_S = 10
-UNEXPLAINED_WAIT_S = 30  # These two outlast the faults that the checker is meant for.
+UNEXPLAINED_WAIT_S = 30
 RETIREMENT_DELAY_S = 120
 
 
@@ -59,7 +59,8 @@ def _is_kept_to_the_end(history: History, job: Job) -> bool:
 def _check_job_is_kept(history: History, job: Job) -> Iterator[Violation]:
     for event in job.events:
         others = (e for e in job.of("remove") if e is not event)
-        if event.status == 404 and event.end < min(first_begin(others), job.earliest_retirement):
+        may_be_gone = min(first_begin(others), job.earliest_retirement, job.forgotten)
+        if event.status == 404 and event.end < may_be_gone:
             yield Violation(6, "a job that nobody had removed was gone", event)
     whole = [read for read in job.of("read") if read.ok and read.sent == {"shard": None}]
     calm = history.calm.get(job.submit.team, NEVER)
@@ -130,14 +131,15 @@ def _check_copies(history: History, job: Job) -> Iterator[Violation]:
 
 def _check_administration(history: History) -> Iterator[Violation]:
     """Each of these is repeated until it comes out well, so the last attempt counts."""
-    asked = history.of("disk", "healing", "drain", "backup", "restore")
+    asked = history.of("disk", "healing", "drain", "maintain", "backup", "restore", "orphans")
     for event in {(e.kind, e.sent.get("target")): e for e in asked}.values():
         if event.kind == "disk" and event.got["blobs"]:
             yield Violation(9, "space did not come back", event)
         elif event.kind == "healing" and (not event.ok or any(event.got.values())):
             yield Violation(15, "datasets lacked copies after the faults", event)
         elif not event.ok:
-            yield Violation(16 if event.kind == "drain" else 17, f"no {event.kind} ended", event)
+            promise = 16 if event.kind in ("drain", "maintain") else 17
+            yield Violation(promise, f"no {event.kind} ended", event)
 
 
 def _check_notices(history: History) -> Iterator[Violation]:
@@ -232,7 +234,8 @@ def _check_commands(history: History) -> Iterator[Violation]:
         )
     ]
     for dataset in history.datasets.values():
-        owed += [e for x in dataset.parts() for e in x if e.sent["data"] == x[0].sent["data"]]
+        adds = (e for x in dataset.parts() for e in x if e.sent["data"] == x[0].sent["data"])
+        owed += [add for add in adds if add.end < history.undoing(add)]
     for event in owed:
         if (
             not event.ok
@@ -283,6 +286,7 @@ _HISTORY_CHECKS = (
     _check_teams_finish,
     _check_administration,
     _check_notices,
+    census.violations,
     _check_restored_tokens,
     _check_memory,
 )

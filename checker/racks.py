@@ -45,7 +45,8 @@ class Racks:
         ]
         self.machines = [machine for rack in self.racks for machine in rack]
         token = subprocess.check_output([program, "token", "--secret-file", secret], text=True)
-        self.admin = Client(program, [f"http://{host}:7400" for host in hosts], token.strip())
+        urls, nodes = [f"http://{x}:7400" for x in hosts], [x.folder for x in self.machines]
+        self.admin = Client(program, urls, token.strip(), nodes=nodes)
 
     def start(self) -> None:
         """Starts all that do not run, and waits for their workers."""
@@ -75,12 +76,13 @@ def destroy(servers: Sequence[Server]) -> None:
 
 def give_notice(servers: Sequence[Server]) -> bool:
     """Destroys them once all have stopped. Returns whether each had said that it was drained."""
+    earlier = [server.logged("node_drained") for server in servers]
     for server in servers:
         server.node.signal(signal.SIGTERM)
     for server in servers:
         server.node.wait(STOP_PATIENCE_S)
     destroy(servers)
-    return all("node_drained" in server.node.log.read_text() for server in servers)
+    return all(x.logged("node_drained") > n for x, n in zip(servers, earlier, strict=True))
 
 
 @contextmanager

@@ -46,12 +46,16 @@ class Server:
         self.node.start(command, self.environment)
 
     def start_and_wait(self) -> None:
-        def starts() -> int:
-            return self.node.log.read_bytes().count(b'"node_started"')
-
-        earlier = starts()
+        earlier = self.logged("node_started")
         self.start()
-        wait_until(lambda: starts() > earlier, "the node has started", PATIENCE_S)
+        wait_until(lambda: self.logged("node_started") > earlier, "it has started", PATIENCE_S)
+
+    def logged(self, event: str) -> int:
+        return self.node.log.read_bytes().count(f'"{event}"'.encode())
+
+    def stop(self, patience_s: float) -> None:
+        self.node.signal(signal.SIGTERM)
+        self.node.wait(patience_s)
 
     def kill(self) -> None:
         """Returns once its processes have given up their ports."""
@@ -102,7 +106,7 @@ class Server:
         ended = [line for line in log.splitlines() if '"process_ended"' in line]
         return {
             "crashes": [line for line in ended if "etcd-" not in line],  # Those end to rejoin.
-            "paths": {name: log.count(f'"{name}"') for name in PATHS},
+            "paths": {name: self.logged(name) for name in PATHS},
         }
 
 

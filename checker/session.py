@@ -29,6 +29,7 @@ class Session:
             begin = now()
             answer = self.client.command("dataset", "add", _name(dataset), *words, *flags)
         sent = {"dataset": dataset, "part": part, "parts": parts, "data": data}
+        sent["cache"] = bool(self.sources)
         return self.record("add", begin, answer, via="add", sent=sent)
 
     def source_name(self, data: expected.Data) -> str:

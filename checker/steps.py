@@ -30,7 +30,7 @@ from checker.patience import Patience
 from checker.racks import give_notice
 from checker.server import Server, freeze
 from checker.session import Session
-from checker.storm import Fault, rage
+from checker.storm import LONG_S, Fault, label, rage
 from checker.targets import Targets, is_under_way
 
 RACKS = 5
@@ -39,9 +39,11 @@ NOTICE_S = 120
 WORKER_MACHINES_MIN = 8
 PATIENCE_S = 300
 FAULT_S = 20  # Long enough for the healer to begin.
+MAINTENANCE_S = 3600
 MEETING_S = 5
 TIGHT_BYTES = 30_000_000
 SPOILT_SHARE = 0.2
+STORM_S = 240
 STORM_VICTIMS = 4  # At a time, on average.
 
 STEPS: dict[str, Callable[["Part"], None]] = {}
@@ -88,7 +90,7 @@ class Part:
             args.eshuf, [f"http://{x}:7400" for x in self.named], token.decode().strip()
         )
         self.admin = Administrator(self.api, Recorder(self.folder / "steps.jsonl"), Patience())
-        self.admin.patience.allow(PATIENCE_S)
+        self.admin.patience.allow(PATIENCE_S + args.storm_seconds * (args.step == "storm"))
         self.bucket = Bucket(machines[-1], hashlib.sha256(token).hexdigest()[:32])
         self.relayed = replace(self.bucket, port=self.bucket.port + 1)  # As eshuf reaches it.
         sources = self.bucket.storage if args.cache else None
@@ -210,6 +212,28 @@ class Part:
             self._come_back()
 
     @_step
+    def maintain(self) -> None:
+        """Two machines stop for maintenance. One stays away long, and the other returns empty."""
+        if self._is_victim(4):
+            self._maintain_for("a machine in maintenance", LONG_S[0])
+        elif self._is_victim(5):
+            self._begin_maintenance("a disk replaced in maintenance")
+            time.sleep(FAULT_S / 4)
+            self.server.wipe()
+            self.server.start_and_wait()
+
+    @_step
+    def outage(self) -> None:
+        """For over a minute, a host and a machine are off, one is paused, and one is full."""
+        seconds = random.uniform(*LONG_S)
+        if self.name == self.named[0] or self._is_victim(0):
+            self._reboot("a machine off", seconds)
+        elif self._is_victim(1):
+            self._pause_for("a machine paused", seconds)
+        elif self._is_victim(2):
+            self._fill_for("a disk filled", seconds)
+
+    @_step
     def lose_racks(self) -> None:
         """Two racks are destroyed in the middle of a large job, while the store is away."""
         self._fail_store("the store away", self.relay.kill)
@@ -227,12 +251,15 @@ class Part:
     @_step
     def storm(self) -> None:
         """Machines and the store fail at random, several at a time."""
-        faults: list[Fault] = [partial(self._reboot, "storm: a reboot"), self._pause_for]
+        faults: list[Fault] = [partial(self._reboot, "storm: a reboot")]
+        faults.append(partial(self._pause_for, "storm: a pause"))
         share = 0.1
         if self.is_client:
             faults, share = [self._fail_store_for], 0.2
         elif self.name in self.workers:
-            faults.append(self._fill_for)
+            faults.append(partial(self._fill_for, "storm: a disk filled"))
+            faults.append(partial(self._maintain_for, "storm: maintenance"))
+            faults.append(self._leave_for)
             share = min(0.25, STORM_VICTIMS / len(self.workers))
             if self.args.cache or self._is_victim(0, 1):
                 faults.append(partial(self._reboot, "storm: a disk lost", wipe=True))
@@ -246,10 +273,19 @@ class Part:
         if self.is_client:
             self._wait_for_workers()
             self._wait_for_healing()
+        if self.is_client and not self.args.cache:
+            self.admin.begin_census("healing")
+            self.targets.wait_for_copies()
+
+    @_step
+    def count(self) -> None:
+        """Each machine notes what its disk holds. Take it only after `calm`."""
+        if self.name in self.workers:
+            self.admin.look([self.server.folder], MEETING_S)
 
     @_step
     def back_up(self) -> None:
-        """The load is held back, and the metadata is saved."""
+        """Most of the load is held back, and the metadata is saved."""
         for load in self.loads:
             load.signal(HOLD)
         for load in self.loads:
@@ -265,20 +301,35 @@ class Part:
 
     @_step
     def lose_metadata(self) -> None:
-        """All metadata hosts are destroyed, and a restore stops halfway."""
+        """All metadata hosts are destroyed."""
         if self.name in self.named:
-            self._reboot("a metadata host destroyed", 3, wipe=True)
+            self._note("a metadata host destroyed")
+            self.server.kill()
+            self.server.wipe()
+
+    @_step
+    def go_on(self) -> None:
+        """All of the load goes on."""
+        if self.is_client:
+            self.admin.note_loss()
+        for load in self.loads:
+            load.signal(GO_ON)
+
+    @_step
+    def restore_half(self) -> None:
+        """The metadata hosts come back empty, and a restore stops halfway."""
+        if self.name in self.named:
+            self.server.start_and_wait()
         elif self.is_client:
+            time.sleep(FAULT_S / 2)
             _require(self.admin.restore_half(self.backup), "the first restore")
             time.sleep(FAULT_S / 2)
 
     @_step
     def restore(self) -> None:
-        """The restore is repeated, and the load goes on."""
+        """The restore is repeated."""
         if self.is_client:
             _require(self.admin.restore(self.backup), "the restore")
-            for load in self.loads:
-                load.signal(GO_ON)
             time.sleep(FAULT_S / 2)
 
     @_step
@@ -325,8 +376,8 @@ class Part:
     def _is_victim(self, *numbers: int) -> bool:
         return self.victims.index(self.name) in numbers if self.name in self.victims else False
 
-    def _note(self, fault: str) -> None:
-        self.admin.recorder.note_fault(fault, now())
+    def _note(self, fault: str, seconds: float = 0) -> None:
+        self.admin.recorder.note_fault(label(fault, seconds), now())
 
     def _wait_for_workers(self) -> None:
         self.api.wait_for_workers(len(self.workers) * self.args.workers_each)
@@ -364,30 +415,48 @@ class Part:
         self.relay.kill()
         if throttles := random.random() < 0.5:
             self._start_relay("--throttle")
-        self._note(f"storm: the store {'throttling' if throttles else 'away'}")
+        self._note(f"storm: the store {'throttling' if throttles else 'away'}", seconds)
         time.sleep(seconds)
         self._start_relay()
 
-    def _pause_for(self, seconds: float) -> None:
+    def _pause_for(self, fault: str, seconds: float) -> None:
         if pids := self.server.pids():
             pids = random.sample(pids, random.choice([1, len(pids)]))
             freeze(pids)
-            self._note("storm: a pause")
+            self._note(fault, seconds)
             time.sleep(seconds)
             freeze(pids, signal.SIGCONT)
 
-    def _fill_for(self, seconds: float) -> None:
+    def _fill_for(self, fault: str, seconds: float) -> None:
         self.server.fill(0)
-        self._note("storm: a disk filled")
+        self._note(fault, seconds)
         time.sleep(seconds)
         self.server.free()
+
+    def _begin_maintenance(self, fault: str, seconds: float = 0) -> None:
+        _require(self.admin.maintain([self.name], MAINTENANCE_S), "the call for maintenance")
+        self._note(fault, seconds)
+        self.server.stop(PATIENCE_S)
+
+    def _maintain_for(self, fault: str, seconds: float) -> None:
+        self._begin_maintenance(fault, seconds)
+        time.sleep(seconds)
+        self.server.start_and_wait()
+        _require(self.admin.maintain([self.name], 0), "maintenance")
+
+    def _leave_for(self, seconds: float) -> None:
+        """Other faults may keep it from draining in time, so it keeps its disk."""
+        self._note("storm: a notice", seconds)
+        self.server.stop(PATIENCE_S)
+        time.sleep(seconds)
+        self.server.start_and_wait()
 
     def _spoil(self) -> None:
         self.server.spoil(SPOILT_SHARE)
         self._note("bad sectors")
 
     def _reboot(self, fault: str, seconds: float, wipe: bool = False) -> None:
-        self._note(fault)
+        self._note(fault, seconds)
         self.server.kill()
         time.sleep(seconds)
         if wipe:
@@ -430,7 +499,7 @@ def main() -> None:
     parser.add_argument("--memory", default="128MB")
     parser.add_argument("--teams", type=int, default=30, help="beside two with large datasets")
     parser.add_argument("--large-mb", type=float, default=600, help="the largest datasets' size")
-    parser.add_argument("--storm-seconds", type=float, default=120)
+    parser.add_argument("--storm-seconds", type=float, default=STORM_S)
     parser.add_argument("--cache", action="store_true", help="of sources, some of which change")
     parser.add_argument("--eshuf", type=Path, default="eshuf")
     parser.add_argument("--minio", type=Path, default="minio")

@@ -44,11 +44,18 @@ class Targets:
         time.sleep(READ_AFTER_S)
         self.patience.until_ok(partial(self.session.cat, job))
 
-    def finish(self) -> None:
-        self.session.note_calm()
+    def _jobs(self) -> set[str]:
         events = history.load([self.session.recorder.path])
         submits = (x for x in events if x.kind == "submit" and x.team == self.session.team)
-        for job in {event.job for event in submits if event.ok}:
+        return {event.job for event in submits if event.ok}
+
+    def wait_for_copies(self) -> None:
+        for job in self._jobs():
+            self.patience.until_all_copies(self.session, job)
+
+    def finish(self) -> None:
+        self.session.note_calm()
+        for job in self._jobs():
             self.patience.read_and_verify(self.session, job)
             self.patience.until_answered(partial(self.session.remove, job))
         self.patience.until_answered(partial(self.session.remove_dataset, DATASET))

@@ -29,7 +29,7 @@ def event(time, kind, status=200, job="j", team="t", seconds=0.5, **fields):
 
 
 def add(time, part, data=None, **fields):
-    sent = {"dataset": "d", "part": part, "parts": 2, "data": data or PARTS[part]}
+    sent = {"dataset": "d", "part": part, "parts": 2, "data": data or PARTS[part], "cache": False}
     return event(time, "add", job="", via="add", sent=sent, **fields)
 
 
@@ -130,6 +130,47 @@ def reuse_the_name(job):
         "free": remove_dataset(13),
         "again": event(14, "add", job="", via="add", sent=sent),
         "same request": submit(15, "committed", job=job, sent=REQUEST | {"datasets": ["d#2"]}),
+    }
+
+
+def census(changes, after="healing", draining=(), racks="abcde"):
+    """The machines a to e hold the blobs of the dataset 1 and of the job j."""
+    holders = {"1/block-0-0-0-x": "abc", "1/block-0-0-1-x": "bcd", "1/block-1-0-0-x": "acd"}
+    holders |= {"1/d-x": "abc", "j/s-4-0-1": "ab", "j/s-8-2-8": "cd", "j/d-x": "bcd"} | changes
+    records = {"1/block-0-0-0": 3, "1/block-0-0-1": 2, "1/block-1-0-0": 4}
+    disks = {}
+    for machine, rack in zip("abcde", racks, strict=True):
+        blobs = {x: records.get(x[:-2], 0) for x, its in holders.items() if machine in its}
+        disks[machine] = {"machine": machine, "rack": rack, "blobs": blobs}
+    got = {"datasets": {"t/d": "1"}, "draining": draining}
+    return {
+        "census": event(20.6, "census", job="", team="", sent={"after": after}, got=got),
+        "look": event(22, "look", job="", team="", got={"disks": disks}),
+    }
+
+
+def on_one_machine(changes):
+    changes["look"].got["disks"]["a"]["machine"] = "b"
+    return changes
+
+
+def rollback(backup, loss):
+    return {"backup": administered(backup, "backup"), "loss": administered(loss, "loss")}
+
+
+def rerun(*states):
+    """A job that is submitted at 6 and committed by 8 shows these states from 10 on."""
+    shown = {f"k at {n}": told(n, state, job="k") for n, state in enumerate(states, 10)}
+    begun = {"k": submit(6, job="k", sent=REQUEST | {"seed": "s"})}
+    return side_job(6, "k") | begun | {"k commits": told(8, "committed", job="k")} | shown
+
+
+def dataset_gone(time):
+    """Another dataset, which is added at 6."""
+    sent = {"dataset": "e", "part": 0, "parts": 1, "data": PARTS[0]}
+    return {
+        "e": event(6, "add", job="", via="add", sent=sent),
+        "e is gone": event(time, "submit", 404, job="", sent=REQUEST | {"datasets": ["e"]}),
     }
 
 
@@ -278,6 +319,23 @@ DOCTORED = {
     "spares never made": (15, {"all copies": told(21, "committed", {"all_copies": False})}),
     "copies unverified": (15, {"verify": event(22, "verify", 0)}),
     "dataset unhealed": (15, {"healing": administered(20, "healing", dataset_copies_missing=1)}),
+    "block lacks a copy": (15, census({"1/block-0-0-1-x": "bc"})),
+    "block on no disk": (15, census({"1/block-0-0-1-x": ""})),
+    "leftover stands in": (15, census({"1/block-0-0-1-x": "bc", "1/block-0-0-0-y": "abc"})),
+    "document lacks a copy": (15, census({"1/d-x": "ab", "1/d-y": "c"})),
+    "segment lacks its spare": (15, census({"j/s-8-2-8": "c"})),
+    "segment on no disk": (15, census({"j/s-4-0-1": ""})),
+    "epoch's document lacks a copy": (15, census({"j/d-x": "bc"})),
+    "copies share a rack": (15, census({}, racks="aacde")),
+    "copies share a machine": (15, on_one_machine(census({}))),
+    "drained too soon": (16, census({}, "drain", draining=["a"])),
+    "notice leaves too few": (16, census({"1/block-1-0-0-x": "cd"}, "notice")),
+    "maintenance refused": (16, {"new": administered(2, "maintain", 0)}),
+    "job of the backup forgotten": (6, rollback(7, 9) | side_job(6, "k", gone=12, seed="s")),
+    "job forgotten before the loss": (6, rollback(5, 13) | side_job(6, "k", gone=12, seed="s")),
+    "job confirmed after the loss": (6, rollback(5, 5.8) | side_job(6, "k", gone=12, seed="s")),
+    "dataset of the backup forgotten": (6, rollback(7, 9) | dataset_gone(12)),
+    "orphans stay": (17, {"new": administered(4, "orphans", 0)}),
     "drain never ends": (16, {"drain": None}),
     "notice runs out": (16, {"new": administered(2, "notice", 0)}),
     "restore fails": (17, {"restore": administered(3, "restore", 0)}),
@@ -347,6 +405,28 @@ def test_work_may_fail_if_it_names_a_changed_source():
 
 def test_a_load_may_fail_at_once_if_its_store_is_away():
     assert broken_promises({"new": add(1, 1, status=0, error=STORE_AWAY)}) == set()
+
+
+def test_right_copies_pass_beside_leftovers():
+    leftovers = {"1/block-0-0-0-y": "e", "1/d-y": "e", "j/s-8-1-4": "e"}
+    assert broken_promises(census(leftovers, draining=["e"])) == set()
+
+
+def test_a_restore_may_forget_what_came_after_its_backup():
+    assert broken_promises(rollback(5, 9) | side_job(6, "k", gone=12, seed="s")) == set()
+    assert broken_promises(rollback(5, 9) | dataset_gone(12)) == set()
+
+
+@pytest.mark.parametrize(
+    ("backup", "states", "broken"),
+    [
+        (7, ["running", "committed"], set()),
+        (7, ["committed", "running"], {4}),
+        (8.6, ["running", "committed"], {4}),
+    ],
+)
+def test_only_a_job_that_committed_after_the_backup_may_run_again(backup, states, broken):
+    assert broken_promises(rollback(backup, 9.5) | rerun(*states)) == broken
 
 
 def test_right_sequels_pass():

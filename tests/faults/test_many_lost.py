@@ -44,6 +44,7 @@ def test_a_third_get_notice_and_then_a_rack_is_lost(tmp_path):
     ):
         trial.strike("notice")
         assert racks.give_notice([rack[0] for rack in cluster.racks[1:]])
+        trial.count_copies("notice")
         trial.go_on()
         trial.strike("rack lost")
         racks.destroy(cluster.racks[0])

@@ -1,8 +1,9 @@
-"""The promises hold under load through drains, restores, and losses just after a commit."""
+"""The promises hold under load through drains, maintenance, restores, and losses at a commit."""
 
 import shutil
+from dataclasses import replace
 
-from trial import admin_of, blobs, under_load
+from trial import SHAPE, admin_of, blobs, recorded, under_load
 
 from checker import history
 from harness import wait_until
@@ -24,9 +25,23 @@ def test_drained_workers_and_two_more_are_lost_at_once(start_cluster, tmp_path):
         assert all(blobs(worker.dir) for worker in cluster.workers[:3])
         trial.strike("drain")
         assert trial.administrator.drain([listed[x.name]["machine"] for x in cluster.workers[:3]])
+        trial.count_copies("drain")
         destroy(cluster.workers[:5])
         trial.go_on()
     assert trial.counts["workers drained"] == 3
+
+
+def test_a_disk_is_replaced_in_maintenance(start_cluster, tmp_path):
+    cluster = start_cluster(workers=5)
+    worker = cluster.workers[0]
+    (listed,) = (x for x in cluster.json("workers")["workers"] if x["name"] == worker.name)
+    with under_load(admin_of(cluster), tmp_path) as trial:
+        assert trial.administrator.maintain([listed["machine"]], 3600)
+        wait_until(lambda: blobs(worker.dir), "it holds data")
+        trial.strike("a disk replaced in maintenance")
+        worker.wipe()
+        cluster.up()
+        trial.go_on()
 
 
 def test_two_machines_lost_between_a_commit_and_its_spares(start_cluster, tmp_path):
@@ -68,3 +83,35 @@ def test_metadata_restored_after_the_data_has_moved(start_cluster, tmp_path):
         admin.gate.open()
         trial.go_on()
     assert trial.counts["restores"] == 1
+
+
+def test_metadata_lost_and_restored_under_load(start_cluster, tmp_path):
+    cluster = start_cluster(workers=4)
+    admin, backup = admin_of(cluster), tmp_path / "backup.json"
+
+    def wait_for(kind, status):
+        since = history.now()
+
+        def has_come():
+            events = (x for x in recorded(trial.recorder.path) if x["begin"] > since and x["team"])
+            return any((x["kind"], x["status"]) == (kind, status) for x in events)
+
+        wait_until(has_come, f"a team's {kind} gets a {status}")
+
+    with under_load(admin, tmp_path, replace(SHAPE, unheld=True)) as trial:
+        trial.strike("restore")
+        admin.gate.close()
+        assert trial.administrator.back_up(backup)
+        wait_for("remove-dataset", 200)
+        wait_for("submit", 200)
+        for process in cluster.coordinators + cluster.etcd:
+            process.kill()
+        for member in cluster.etcd:
+            member.wipe()
+        trial.administrator.note_loss()
+        admin.gate.open()
+        cluster.up()
+        wait_for("status", 503)
+        assert trial.administrator.restore(backup)
+        trial.go_on()
+    assert trial.counts["jobs forgotten by a restore"] > 0

@@ -11,6 +11,7 @@ from checker.administrator import Administrator
 from checker.client import Client
 from checker.counts import counts
 from checker.facts import History
+from checker.gate import Gate
 from checker.patience import Patience
 from checker.storage import Storage
 from harness import BINARY, PATIENCE_S, wait_until
@@ -23,9 +24,7 @@ class Trial:
         self.teams, self.recorder = teams, recorder
         patience = Patience()
         patience.allow(PATIENCE_S)
-        self.administrator = Administrator(
-            Client(BINARY, admin.urls, admin.token), recorder, patience
-        )
+        self.administrator = Administrator(replace(admin, gate=Gate()), recorder, patience)
         self.counts = {}  # Once the load has ended.
 
     def _commits(self):
@@ -52,11 +51,20 @@ class Trial:
         goal = self._commits() + commits
         wait_until(lambda: self._commits() >= goal, "jobs commit")
 
+    def count_copies(self, after):
+        """All datasets must have theirs at this moment."""
+        self.administrator.begin_census(after)
+        self.administrator.look(self.administrator.client.nodes)
+
+
+def recorded(path):
+    """The events of a history that is still being written."""
+    return map(json.loads, path.read_bytes().split(b"\n")[:-1])
+
 
 def _has_early_read(path):
     """The load makes those by chance, so a short trial may not have had one yet."""
-    events = map(json.loads, path.read_bytes().split(b"\n")[:-1])
-    return any((event["kind"], event["status"]) == ("read", 409) for event in events)
+    return any((event["kind"], event["status"]) == ("read", 409) for event in recorded(path))
 
 
 @contextlib.contextmanager
@@ -75,12 +83,14 @@ def under_load(admin, folder, shape=SHAPE):
     trial.counts = counts(seen)
     assert trial.counts["jobs under way at a fault"] > 0
     assert trial.counts["reads served"] > 0
+    assert trial.counts["datasets counted on the disks"] > 0
+    assert trial.counts["epochs counted on the disks"] > 0
     assert trial.counts["reads refused as uncommitted"] > 0
 
 
 def admin_of(cluster):
     status = cluster.json("cluster", "status", "--dir", cluster.folder)
-    return Client(BINARY, status["urls"], cluster.token)
+    return Client(BINARY, status["urls"], cluster.token, nodes=[cluster.folder])
 
 
 def blobs(*folders):
