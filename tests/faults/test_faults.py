@@ -125,7 +125,7 @@ def test_two_machines_lost_at_once(start_cluster, tmp_path, drained):
         assert all(blobs(worker.dir) for worker in cluster.workers[:2])
         for worker in cluster.workers[:2]:
             worker.wipe()
-        trial.go_on()
+        trial.go_on_without_loads()
         if drained:
             for worker in cluster.workers[:2]:
                 cluster.run("drain", worker.name)

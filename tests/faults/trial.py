@@ -5,6 +5,7 @@ import json
 import os
 import time
 from dataclasses import replace
+from functools import partial
 
 from checker import history, load, promises
 from checker.administrator import Administrator
@@ -50,6 +51,20 @@ class Trial:
         time.sleep(seconds)
         goal = self._commits() + commits
         wait_until(lambda: self._commits() >= goal, "jobs commit")
+
+    def go_on_without_loads(self):
+        """A team whose load waits submits nothing, so this gives each a job that must commit."""
+
+        def commit(team):
+            request = {"datasets": team.datasets[:1], "seed": "own", "epoch": 0, "shards": 3}
+            job = wait_until(lambda: team.session.submit(request).job, "a job is accepted")
+            status = partial(team.session.status, job, wait_seconds=1)
+            wait_until(lambda: status().got.get("state") == "committed", "it commits")
+            wait_until(lambda: team.session.cat(job).ok, "it is read")
+            team.patience.until_answered(partial(team.session.remove, job))
+
+        for team in self.teams:
+            commit(team)
 
     def count_copies(self, after):
         """All datasets must have theirs at this moment."""
