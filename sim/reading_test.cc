@@ -225,13 +225,13 @@ Task<double> TimeRecords(ApiClient& api, const nlohmann::json& listing, int reco
   co_return Seconds(api.host().Now() - asked);
 }
 
-Task<> ReadWithBorrowedDictionaries(Cluster& cluster, ApiClient& api) {
+Task<> ReadWithBorrowedDictionaries(int slowness, Cluster& cluster, ApiClient& api) {
   for (uint64_t number = 0; number < 80; ++number) co_await AddCodedDataset(api, number);
   co_await TimeJob(api, "d*", "1", false);
   const std::string job = (co_await api.Get("/v1/jobs")).at("jobs").at(0).at("job");
   const nlohmann::json listing = co_await api.Get(JobPath(job, "segments"));
   for (Server* worker : cluster.Workers()) ++worker->disk.fillers;
-  const auto slow_down = [](Process& process) { process.network().slowness = 50; };
+  const auto slow_down = [=](Process& process) { process.network().slowness = slowness; };
   co_await TimeRecords(api, listing, 1);
 
   const double usual = co_await TimeRecords(api, listing, 300);
@@ -244,13 +244,26 @@ Task<> ReadWithBorrowedDictionaries(Cluster& cluster, ApiClient& api) {
   for (Server* worker : cluster.Workers()) --worker->disk.fillers;
 }
 
-TEST(Reading, AFullWorkerThatBorrowsDictionariesNeverFallsSilent) {
+std::string ViolationWhileBorrowing(uint64_t seed, int slowness) {
   ClusterPlan plan;
   plan.machines = 3;
   plan.coordinators = 1;
   plan.worker_memory_bytes = 20'000'000;
   plan.links.delay = 1ms;
-  EXPECT_EQ(Play(1, plan, ReadWithBorrowedDictionaries).violation, "");
+  return Play(seed, plan, std::bind_front(ReadWithBorrowedDictionaries, slowness)).violation;
+}
+
+TEST(Reading, AFullWorkerThatBorrowsDictionariesNeverFallsSilent) {
+  EXPECT_EQ(ViolationWhileBorrowing(1, 50), "");
+}
+
+// Expected to fail, see journal/bugs/slow-borrowing-silences-a-worker.md.
+TEST(OpenBug, AFullWorkerThatBorrowsDictionariesSlowlyNeverFallsSilent) {
+  std::string violation;
+  for (uint64_t seed = 1; seed <= 12 && violation.empty(); ++seed) {
+    violation = ViolationWhileBorrowing(seed, 100);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "no answer in 2.0 s");
 }
 
 // As curl would. Returns the seconds that it takes, and notes the worker's URL.
