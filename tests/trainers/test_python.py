@@ -433,7 +433,6 @@ def test_reading_outlasts_a_worker_and_a_coordinator(start_cluster, tmp_path, mo
     cluster = start_cluster(coordinators=3)
     stored = commit(cluster, tmp_path, "data", make_records(60_000))
     epoch = client_of(cluster).job(stored.job).wait()
-    list(epoch)  # So no other holder has to wait for a dictionary that lies on the victim.
     records = iter(epoch)
     got = [next(records)]
     # The victim is made to look better than all others.

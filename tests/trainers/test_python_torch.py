@@ -61,17 +61,19 @@ def test_ranks_get_equally_many_batches_for_any_loader_workers(epoch, ranks, wor
     assert {len(loader) for loader in made} == {len(expected)}
 
 
-@pytest.mark.parametrize("done", [0, 4, 8, 9])
-def test_a_state_resumes_on_other_numbers_of_ranks_and_workers(epoch, done):
+@pytest.mark.parametrize(
+    ("done", "numbered"), [*itertools.product([0, 4, 8], [False, True]), (9, True)]
+)
+def test_a_state_resumes_on_other_numbers_of_ranks_and_workers(epoch, done, numbered):
     before = loaders(EpochLoader, epoch, 2, num_workers=2)
-    for loader in before:
+    for loader in before * numbered:
         loader.set_epoch(0)
     got = list(itertools.islice(steps(before), done))
     state = before[0].state_dict()
     assert state == before[1].state_dict()
     assert state.items() >= {("manifest", epoch.digest), ("consumed", min(done * SIZE, len(ORDER)))}
     after = loaders(EpochLoader, epoch, 3, state=state, num_workers=1)
-    for loader in after:
+    for loader in after * numbered:
         loader.set_epoch(0)
     got += steps(after)
     assert got == plain_batches(ORDER, SIZE, "pad")
