@@ -113,5 +113,5 @@ def _exchange(method: str, url: str, body: object, headers: dict[str, str]) -> A
         answer.error = repr(failure)
     answer.body = b"".join(pieces)
     if answer.status >= 400:
-        answer.error = answer.body[:300].decode(errors="replace")
+        answer.error = f"{parts.netloc}: {answer.body[:300].decode(errors='replace')}"
     return answer
