@@ -6,6 +6,7 @@
 
 **Cause.** Only the markers `_started_*` and `_committed_*` say which files count, and names that begin with `_` are left out.
 
-**Fix.** A file with a write's id in its name is compared with the markers in its folder. The rules are those of Databricks' public pages; no real folder was at hand.
+**Fix.** A file with a write's id in its name is compared with the markers in its folder. The first fix missed the files of a retried task, which only the list of added files shows, as a tester found.
+The rules are those of Databricks' public pages; no real folder was at hand.
 
 **Test.** `tests/local/test_uncommitted_files.py`.

@@ -25,6 +25,10 @@ def command(folder, files):
 @pytest.mark.parametrize(
     ("markers", "cause"),
     [
+        (
+            {"_committed_71": committed("a-retry"), "_committed_82": committed(NEW)},
+            "is from a write that has not finished",
+        ),
         ({"_committed_82": committed(NEW)}, "is from a write that has not finished"),
         (
             {"_committed_71": committed(OLD), "_committed_82": committed(NEW, OLD)},

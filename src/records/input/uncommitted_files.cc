@@ -24,29 +24,45 @@ std::string WriteOf(std::string_view name) {
   return std::string(name.substr(0, name.find('-')));
 }
 
-std::set<std::string> RemovedIn(const std::string& folder, const std::set<std::string>& all) {
+struct Commits {
+  std::map<std::string, std::set<std::string>> added;  // By write, if its marker lists them.
   std::set<std::string> removed;
-  for (const std::string& name : all) {
-    if (!name.starts_with("_committed_")) continue;
-    const auto marker =
-        nlohmann::json::parse(ReadFile(JoinPath(folder, name)).value_or(""), nullptr,
-                              /*allow_exceptions=*/false);
-    if (!marker.contains("removed")) continue;
-    for (const nlohmann::json& file : marker.at("removed")) {
-      if (file.is_string()) removed.insert(file.get<std::string>());
-    }
+};
+
+// Files may have been compressed or decompressed since.
+std::set<std::string> NamesIn(const nlohmann::json& list) {
+  std::set<std::string> names;
+  for (const nlohmann::json& name : list) {
+    if (name.is_string()) names.insert(DecodedName(name.get<std::string>()));
   }
-  return removed;
+  return names;
+}
+
+Commits CommitsIn(const std::string& folder, const std::set<std::string>& all) {
+  constexpr std::string_view kPrefix = "_committed_";
+  Commits commits;
+  for (const std::string& name : all) {
+    if (!name.starts_with(kPrefix)) continue;
+    const auto marker = nlohmann::json::parse(ReadFile(JoinPath(folder, name)).value_or(""),
+                                              nullptr, /*allow_exceptions=*/false);
+    if (marker.contains("added"))
+      commits.added[name.substr(kPrefix.size())] = NamesIn(marker["added"]);
+    if (marker.contains("removed")) commits.removed.merge(NamesIn(marker["removed"]));
+  }
+  return commits;
 }
 
 void CheckFolder(const std::string& folder, std::span<const std::string> given) {
   const auto all = NamesIfAllowed(folder).value_or(std::set<std::string>());
-  const std::set<std::string> removed = RemovedIn(folder, all);
+  const Commits commits = CommitsIn(folder, all);
   for (const std::string& name : given) {
     const std::string write = WriteOf(name);
+    const auto added = commits.added.find(write);  // A task's failed attempt is not among them.
     const bool unfinished =
-        all.contains("_started_" + write) && !all.contains("_committed_" + write);
-    if (!unfinished && !removed.contains(name)) continue;
+        added != commits.added.end()
+            ? !added->second.contains(DecodedName(name))
+            : all.contains("_started_" + write) && !all.contains("_committed_" + write);
+    if (!unfinished && !commits.removed.contains(DecodedName(name))) continue;
     throw Error(ErrorKind::kInvalid,
                 "by Databricks' markers beside it, {} {}. Run VACUUM on the folder, name only the "
                 "files that count, or add --several-sets to read them all",
