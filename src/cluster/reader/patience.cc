@@ -18,6 +18,11 @@ Error GivingUp(Duration after, const std::string& cause) {
 
 }  // namespace
 
+Error NoCopyYet(std::string_view what, std::string_view rebuild_failure) {
+  return {ErrorKind::kUnavailable, "{}{}{}", what,
+          rebuild_failure.empty() ? "" : "; the latest rebuild failed: ", rebuild_failure};
+}
+
 // The word holds until the reader can have asked again.
 void Patience::NoteRebuilding() {
   ++signs_of_life_;

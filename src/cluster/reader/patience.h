@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <string>
+#include <string_view>
 
 #include "cluster/reader/timing.h"
 #include "runtime/base/task.h"
@@ -41,5 +42,8 @@ class Patience {
   std::atomic<uint64_t> signs_of_life_ = 0;
   Instant rebuilding_until_;
 };
+
+// What a read throws while it gets no copy. `rebuild_failure` is empty if none has failed.
+Error NoCopyYet(std::string_view what, std::string_view rebuild_failure);
 
 }  // namespace eshuf

@@ -160,7 +160,9 @@ Task<> EpochReader::LocateAfter(uint64_t stale_page, pb::LocateSegments place,
   const Semaphore::Permit turn = co_await asking_.Acquire();
   place.set_job(options_.job);
   if (!index_.At(place) || (place.failed() && page_asked_for_[place.position()] <= stale_page)) {
-    SetPage(co_await locator_(place));
+    pb::SegmentPage page = co_await locator_(place);
+    rebuild_failure_ = page.holders().rebuild_failure();
+    SetPage(std::move(page));
     if (place.failed()) page_asked_for_[place.position()] = pages_;
   }
   const std::optional<int> index = index_.At(place);
@@ -461,7 +463,7 @@ Task<> EpochReader::ReadFromAny(const PlacedSegment& placed, Rest& rest) {
   if (turn) turn->Settle(read.ok() && failover.holders_failed() == 0);
   if (failover.holders_failed() > 0) doubt_until_ = host().Now() + kDeadAfter + kReportInterval;
   // A lost copy is rebuilt, and an expired pass comes anew with the next page.
-  if (!read.ok()) throw Error(ErrorKind::kUnavailable, "{}", read.error().what());
+  if (!read.ok()) throw NoCopyYet(read.error().what(), rebuild_failure_);
 }
 
 Task<> EpochReader::ReadFrom(const pb::Peer& holder, const pb::Blob& blob, Rest& rest,

@@ -175,6 +175,7 @@ class EpochReader {
   HolderChooser chooser_;
   Patience patience_;
   bool stored_anew_ = false;
+  std::string rebuild_failure_;
 
   Instant doubt_until_;  // By then, coordinators know whether a holder that has failed is dead.
 

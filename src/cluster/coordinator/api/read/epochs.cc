@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "cluster/reader/patience.h"
 #include "runtime/base/base64.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/checksum.h"
@@ -106,6 +107,9 @@ Task<CommittedEpoch> CommittedEpochs::Open(pb::JobRecord job) {
   co_await coordinator_->fleet.roster.Settled();
   auto loaded = co_await Try(OrUnavailable(coordinator_->documents.Epoch(job.document())));
   if (!loaded.ok()) rebuilder_->UrgeDocument(JobId(job.id()));
+  if (loaded.Is(ErrorKind::kUnavailable)) {
+    throw NoCopyYet(loaded.error().what(), rebuilder_->FailureOf(JobId(job.id())));
+  }
   const std::shared_ptr<const PackedEpoch> epoch = std::move(loaded.value());
   // An outline is kept for as long as something else keeps its document.
   if (!outlines_.contains(epoch)) {

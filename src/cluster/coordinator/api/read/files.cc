@@ -62,7 +62,9 @@ void RequireCopies(ReadContext& reads, const CommittedEpoch& epoch, int first, i
     reads.rebuilder.Urge(JobId(epoch.job.id()), segment);
     whole = false;
   }
-  if (!whole) throw Error(ErrorKind::kUnavailable, "no copy of these records can be had just now");
+  if (whole) return;
+  throw NoCopyYet("no copy of these records can be had just now",
+                  reads.rebuilder.FailureOf(JobId(epoch.job.id())));
 }
 
 HttpResponse ManifestResponse(const HttpRequest& request,

@@ -158,6 +158,10 @@ class Places {
       holders.insert(segment.blob().holders().begin(), segment.blob().holders().end());
     }
     *page.mutable_holders() = WhereaboutsOf(JobId(epoch.job.id()), holders);
+    if (place.failed()) {
+      page.mutable_holders()->set_rebuild_failure(
+          reads_->rebuilder.FailureOf(JobId(epoch.job.id())));
+    }
     return page;
   }
 
