@@ -1,6 +1,7 @@
 #include "app/audit/earlier_folder.h"
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
 #include <list>
 #include <optional>
@@ -49,7 +50,8 @@ void ListFirstSources(const std::list<Source>& sources, Manifest& manifest) {
 
 }  // namespace
 
-void TraceFolder(const Manifest& manifest, const Inputs& inputs, EarlierEpoch& earlier) {
+void TraceFolder(const Manifest& manifest, const Inputs& inputs, uint64_t memory_bytes,
+                 EarlierEpoch& earlier) {
   const auto require = [&](bool holds) {
     if (holds) return;
     throw Error(ErrorKind::kInvalid,
@@ -69,7 +71,13 @@ void TraceFolder(const Manifest& manifest, const Inputs& inputs, EarlierEpoch& e
     ForEachInputRecord(same->inputs, std::bind_front(&MixedEpoch::AddInput, &mixed));
     sources.erase(same);
   }
-  ExpectedOrder order(MakeJobKey(manifest.seed, manifest.epoch), mixed.numbers(), &mixed);
+  // A run takes an eighth of the memory, unless all the runs together would then take more.
+  const auto balanced =
+      static_cast<uint64_t>(std::sqrt(5.0 * static_cast<double>(mixed.numbers())));
+  const uint64_t run_records =
+      std::min<uint64_t>(std::max(memory_bytes / 480, balanced + 1), ExpectedOrder::kRunRecords);
+  ExpectedOrder order(MakeJobKey(manifest.seed, manifest.epoch), mixed.numbers(), &mixed,
+                      run_records);
   AuditDigest output;
   ForEachFolderRecord(earlier.job, [&](std::string_view record) {
     require(output.sums.records < order.records());

@@ -13,6 +13,7 @@ namespace eshuf {
 // ListSources, by their counts of records, and proves the choice as an audit would. It fills in the
 // mixture and the last number of `earlier`, whose job is the folder. Throws kInvalid if no choice
 // fits.
-void TraceFolder(const Manifest& manifest, const Inputs& inputs, EarlierEpoch& earlier);
+void TraceFolder(const Manifest& manifest, const Inputs& inputs, uint64_t memory_bytes,
+                 EarlierEpoch& earlier);
 
 }  // namespace eshuf

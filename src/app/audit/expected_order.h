@@ -22,10 +22,12 @@ class ExpectedOrder {
     uint64_t rank;  // Of that number among the epoch's.
   };
 
+  static constexpr uint32_t kRunRecords = 1'000'000;
+
   // It takes about 60 bytes of memory for each record of one run, and 300 for each run. Without
   // `mixed`, the epoch has all the numbers.
   ExpectedOrder(std::string_view job_key, uint64_t numbers, const MixedEpoch* mixed = nullptr,
-                uint32_t run_records = 1'000'000);
+                uint32_t run_records = kRunRecords);
 
   [[nodiscard]] uint64_t records() const { return records_; }
 

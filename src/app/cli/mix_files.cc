@@ -159,7 +159,7 @@ void LookUpFolder(const LocalShuffleOptions& next, const Inputs& inputs,
   for (; HasLongLists(manifest.mix) && !lists.empty(); lists = lists.first(lists.size() - 1)) {
     earlier.long_lists.merge(ByHash(ReadExclusions(lists)));
   }
-  TraceFolder(manifest, inputs, earlier);
+  TraceFolder(manifest, inputs, next.memory_bytes.value_or(UINT64_MAX), earlier);
   if (excluded == nullptr || !HasLongLists(manifest.mix)) return;
   // Those are inherited, also if their sources now rest or have other names.
   std::vector<NumberSet> unnamed = ExcludedOf(manifest.mix, earlier.long_lists);
