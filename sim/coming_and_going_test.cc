@@ -148,13 +148,15 @@ Task<> LeaveBeforeASuccessorIsUp(bool with_a_metadata_host, Cluster& cluster, Ap
   TaskGroup nodes(cluster.client);
   if (with_a_metadata_host) nodes.Spawn(StopMetadataHost(cluster, 0, 10s));
   for (size_t machine = 0; machine < cluster.plan.machines; ++machine)
-    nodes.Spawn(BeTakenAway(cluster, machine, 5min));
+    nodes.Spawn(Leave(cluster, machine, 5min));
   co_await cluster.client.Sleep(4min);
   cluster.machines.back().present = true;
   cluster.machines.back().workers.front().Resume(true);
   co_await nodes.Join();
+  for (size_t machine = 0; machine < cluster.plan.machines; ++machine)
+    Wipe(WorkerOn(cluster, machine));
   EXPECT_EQ(PlacesOf(cluster, kBlocks).size(), blocks);
-  EXPECT_EQ((co_await api.Get("/v1/datasets/data")).at("state"), "ready");
+  co_await TimeJob(api, "data", "1");
 }
 
 TEST(Notice, WaitsForASuccessorWhenAllWorkersHaveIt) {

@@ -58,14 +58,13 @@ def test_a_notice_waits_for_what_comes_in_time(start, lacking):
         nodes.running[1].wait(20)
     if lacking == "the coordinator too":
         launch(nodes, 0)
-    for index in 3, 4:
-        launch(nodes, index)
+    launch(nodes, 3)
     await_stop(nodes, 1, 2)
     for index in 1, 2:
         assert "node_drained" in log_of(nodes, index)
         shutil.rmtree(nodes.folder / f"n{index}")
         launch(nodes, index)
-    nodes.await_workers(4)
+    nodes.await_workers(3)
     job = nodes.json("submit", "data", "--seed=1", "--wait")["job"]
     assert nodes.run("cat", job) == b"".join(reference.shuffle(RECORDS, "1"))
 

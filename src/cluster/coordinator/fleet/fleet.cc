@@ -34,7 +34,9 @@ class Placement {
         rivals = std::min<size_t>(rivals + 1, 2 * wanted);
         rival_at = fleet_.host.Now() + rival_delay;
       }
-      while (blob_->holders_size() + sending_.size() < wanted + rivals && SendToNext()) {
+      const bool has_heirs = std::cmp_greater_equal(
+          blob_->holders_size(), std::max(fleet_.roster.CopiesPossible(copies), at_least));
+      while (blob_->holders_size() + sending_.size() < wanted + rivals && SendToNext(has_heirs)) {
       }
       if (sending_.empty()) throw TooFew(wanted);
       co_await WaitAtMost(fleet_.host, ended_, 250ms);
@@ -42,7 +44,8 @@ class Placement {
   }
 
  private:
-  bool SendToNext() {
+  // Workers that are leaving get it only once all that stay have it.
+  bool SendToNext(bool has_heirs) {
     std::vector<WorkerId> taken(blob_->holders().begin(), blob_->holders().end());
     taken.insert(taken.end(), sending_.begin(), sending_.end());
     Roster& roster = fleet_.roster;
@@ -52,8 +55,14 @@ class Placement {
       if (!roster.disks().HasRoom(worker.id(), blob_->size(), DiskUse::kWork)) return std::nullopt;
       return Bid{.is_late = worker.late != Late::kNothing};
     };
-    const Member* const member =
+    const Member* member =
         takers_.Place({.holders = holders, .chance = fleet_.host.Random(), .compared = 1}, bid);
+    if (member == nullptr && has_heirs) {
+      for (const auto& [id, one] : roster.members()) {
+        if (one.duty == Duty::kLeaves && !HasMachine(holders, LocationOf(one)) && bid(one))
+          member = &one;
+      }
+    }
     if (member == nullptr) return false;
     roster.disks().Charge(member->id(), blob_->size());
     tried_.insert(member->id());

@@ -70,7 +70,9 @@ uint32_t Headcount::CopiesPossible(uint32_t wanted) const {
 }
 
 uint32_t Headcount::CopiesWritable(uint32_t wanted) const {
-  return std::clamp(2 * writable >= expected ? writable : expected, 1U, wanted);
+  const uint32_t half = (expected + 1) / 2;
+  const uint32_t leaving = heard - usable;
+  return std::clamp(writable + leaving >= half ? std::max(writable, half) : expected, 1U, wanted);
 }
 
 std::string Headcount::Lack(uint32_t copies, std::span<const Member* const> counted) const {

@@ -46,7 +46,8 @@ struct Headcount {
   // only while they are the majority, so that a coordinator that is cut off settles for nothing.
   [[nodiscard]] uint32_t CopiesPossible(uint32_t wanted) const;
 
-  // The same of a blob that is new, and so is on no disk that refuses writes.
+  // The same of a blob that is new, and so is on no disk that refuses writes. If most machines
+  // are leaving, some of those must make up half, since they may only be rebooting.
   [[nodiscard]] uint32_t CopiesWritable(uint32_t wanted) const;
 
   // What to wait for if so many copies cannot be written just now, in words.

@@ -122,7 +122,8 @@ Task<HealingPlan> PlanHealing(Host& host, const Sight& sight) {
     copies.good.resize(CountListed(document, copies.good));
     copies.other.resize(CountListed(document, copies.other));
     Count(Alone(document), copies, sight.document_counts, plan.left);
-    if (!copies.other.empty() || sight.document_counts.Missing(copies) > 0) {
+    const bool must_move = !copies.other.empty() && !sight.documents_need_leavers;
+    if (must_move || sight.document_counts.Missing(copies) > 0) {
       plan.to_save.insert(document.name());
       plan.document_is_leaving |= copies.good.empty() && !copies.other.empty();
     } else {

@@ -24,9 +24,12 @@ void NoteMachines(const Roster& roster, Sight& sight) {
                   .owed = roster.CopiesOwed(inventory.copies),
                   .possible = roster.CopiesPossible(inventory.copies)};
   // A document is saved anew with each change.
+  const uint32_t of_new = roster.CopiesWritable(inventory.document_copies);
+  const uint32_t possible = roster.CopiesPossible(inventory.document_copies);
+  sight.documents_need_leavers = of_new > possible;
   sight.document_counts = {.wanted = inventory.document_copies,
                            .owed = roster.CopiesOwed(inventory.document_copies),
-                           .possible = roster.CopiesWritable(inventory.document_copies)};
+                           .possible = std::min(of_new, possible)};
   sight.machines = roster.MachinesWritable();
   sight.racks = RoomInRacks(roster);
   sight.machine_names = roster.MachineNames();

@@ -50,6 +50,7 @@ struct Sight {
   size_t machines = 0;       // That take data.
   size_t machine_names = 0;  // That workers give. Some may have been taken for one machine.
   RoomByRack racks;
+  bool documents_need_leavers = false;  // See Headcount::CopiesWritable.
 
   // See CopyWanted.
   [[nodiscard]] size_t set_size() const {
