@@ -8,8 +8,10 @@
 #include "cluster/coordinator/fleet/held_blobs.h"
 #include "cluster/coordinator/fleet/steps.h"
 #include "cluster/coordinator/fleet/survey.h"
+#include "cluster/protocol/load_blocks.h"
 #include "cluster/protocol/worker_state.h"
 #include "records/input/input.h"
+#include "runtime/base/bytes.h"
 
 namespace eshuf {
 namespace {
@@ -64,6 +66,15 @@ class HomeChoice {
 Duration PatienceFor(const Roster& roster, uint32_t copies) {
   constexpr Duration kIfIrreplaceable = 40s;
   return roster.MachinesWritable() == copies ? kIfIrreplaceable : 0s;
+}
+
+// Of a block, or of keys.
+std::optional<uint32_t> PartOf(std::string_view name) {
+  constexpr std::string_view kKeys = "keys-";
+  if (!name.starts_with(kBlockNamePrefix)) return std::nullopt;
+  name.remove_prefix(std::string_view(kBlockNamePrefix).size());
+  if (name.starts_with(kKeys)) name.remove_prefix(kKeys.size());
+  return ParseWholeNumber<uint32_t>(name.substr(0, name.find('-')));
 }
 
 }  // namespace
@@ -146,18 +157,29 @@ Task<> RequireCopies(Fleet fleet, BlobList blobs, std::string dataset) {
 }
 
 Task<> RequireAllCopies(Fleet fleet, BlobList blobs, WorkerTest has_shown, uint32_t copies,
-                        std::string dataset) {
+                        std::string dataset, std::optional<uint32_t> part) {
   const Survey survey = co_await Survey::Recall(fleet, blobs, std::move(has_shown),
                                                 PatienceFor(fleet.roster, copies));
+  const auto is_short = [copies](const BlobGroup& /*group*/, const Copies& found) {
+    return found.good.size() < copies;
+  };
+  const std::vector<size_t> numbers = co_await survey.BlobsWhere(fleet.host, is_short);
   size_t fewest = copies;
-  co_await survey.ForEachGroup(fleet.host, [&](const BlobGroup& /*group*/, const Copies& found) {
-    fewest = std::min(fewest, found.good.size());
+  std::optional<pb::Blob> unreadable;
+  co_await OffloadInSteps(fleet.host, numbers.size(), [&](size_t begin, size_t end) {
+    for (; begin < end; ++begin) {
+      const pb::Blob blob = survey.BlobAt(numbers[begin]);
+      if (part && PartOf(blob.name()).value_or(*part) != part) continue;
+      const Copies found = survey.Of(blob);
+      fewest = std::min(fewest, found.good.size());
+      if (!found.readable()) unreadable = blob;
+    }
   });
   if (fewest == copies) co_return;
   if (const std::string wait = fleet.roster.WaitFor(copies); !wait.empty()) {
     throw Error(ErrorKind::kUnavailable, "the load needs {}", wait);
   }
-  if (fewest == 0) co_await RequireCopies(fleet, blobs, dataset);
+  if (unreadable) co_await RequireCopies(fleet, BlobList(*unreadable), dataset);
   throw Error(ErrorKind::kUnavailable,
               "some of dataset {} has lost copies since it arrived, and has {} of {}. Once healing "
               "has made them again, repeating any one part completes the dataset",

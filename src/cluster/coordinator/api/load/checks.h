@@ -48,8 +48,9 @@ Task<> RequireCopies(Fleet fleet, BlobList blobs, std::string dataset);
 
 // For the parts of an upload, which may have lost copies since they arrived. Throws kUnavailable
 // until the healer has put each blob on `copies` machines again, and kConflict if it never can.
+// With a `part`, the blocks of others do not count.
 Task<> RequireAllCopies(Fleet fleet, BlobList blobs, WorkerTest has_shown, uint32_t copies,
-                        std::string dataset);
+                        std::string dataset, std::optional<uint32_t> part = std::nullopt);
 
 // Makes each stored block's home the holder with the fewest bytes at home.
 Task<std::shared_ptr<const PackedDataset>> WithHomes(Host& host, const PackedDataset& dataset);

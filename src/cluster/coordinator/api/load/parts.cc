@@ -18,6 +18,7 @@
 #include "cluster/coordinator/core/withdrawn_roots.h"
 #include "cluster/coordinator/fleet/held_blobs.h"
 #include "cluster/coordinator/fleet/steps.h"
+#include "cluster/coordinator/jobs/top_up.h"
 #include "cluster/protocol/digests.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_blocks.h"
@@ -192,15 +193,28 @@ Task<std::shared_ptr<const PackedDataset>> FetchWhole(CoordinatorContext& coordi
 }
 
 // Whoever repeats a load may delete the files once it returns.
-Task<> RequireStillWhole(CoordinatorContext& coordinator, const pb::DatasetRecord& dataset) {
+Task<> RequireStillWhole(CoordinatorContext& coordinator, const pb::DatasetRecord& dataset,
+                         uint32_t part) {
   if (dataset.contents().cached() || dataset.contents().in_place()) co_return;
   co_await coordinator.fleet.roster.Settled();
   const pb::Blob& document = dataset.contents().document();
   BlobList blobs(co_await OrUnavailable(coordinator.documents.Dataset(document)));
   blobs.Append(BlobList(document));
   const WorkerTest has_shown = HasShown(coordinator.fleet.roster, document);
-  co_await RequireAllCopies(coordinator.fleet, std::move(blobs), has_shown,
-                            CopiesOfBlocks(coordinator, /*cached=*/false), dataset.name());
+  const uint32_t owed = CopiesOfBlocks(coordinator, /*cached=*/false);
+  const auto only = dataset.parts() > 1 ? std::optional(part) : std::nullopt;
+  const Result<> whole = co_await Try(
+      RequireAllCopies(coordinator.fleet, std::move(blobs), has_shown, owed, dataset.name(), only));
+  // The healer would wait for a maintenance to end. The client asks again, and finds the copies.
+  const Roster& roster = coordinator.fleet.roster;
+  if (whole.Is(ErrorKind::kUnavailable) && !roster.maintenance().empty() &&
+      roster.MachinesWritable() >= owed) {
+    const auto is_outdated = [&roster, then = roster.generation()] {
+      return roster.generation() != then;
+    };
+    (void)co_await Try(TopUp(coordinator, OwnerId(dataset.id()), owed, is_outdated));
+  }
+  whole.ThrowIfFailed();
 }
 
 }  // namespace
@@ -243,7 +257,7 @@ Task<HttpResponse> JoinParts(CoordinatorContext& coordinator, const ApiCall& cal
     co_await TestDisks(coordinator.fleet, std::move(all));
   }
   if (is_ready) {
-    co_await RequireStillWhole(coordinator, upload.record);
+    co_await RequireStillWhole(coordinator, upload.record, request.upload().part());
     co_return ProtobufResponse(pb::JoinReply());
   }
   // Clients repeat what waits for long, and a void attempt would learn that only after all the
