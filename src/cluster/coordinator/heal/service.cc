@@ -274,6 +274,7 @@ class Rounds {
   // What is missing may be on any worker that does not answer. And of an owner whose list cannot
   // be read or changed, any blob may be needed.
   Task<Dependence> CheckAll() {
+    const bool any_orphans = co_await unlisted_.AnyOrphans();
     co_await Refresh();
     Shortfall left;
     std::set<WorkerId>& needed = left.needed.workers;
@@ -285,8 +286,13 @@ class Rounds {
       const std::vector<WorkerId>& holders = healer_.stock.Of(holding.owner).workers;
       needed.insert(holders.begin(), holders.end());
     }
-    const std::vector<WorkerId>& unanswered = healer_.stock.unanswered();
-    if (left.needed.on_all_silent) needed.insert(unanswered.begin(), unanswered.end());
+    left.needed.on_all_silent |= any_orphans;
+    for (const WorkerId id : healer_.stock.unanswered()) {
+      // One that is leaving may have blocks of a load, which a notice does not wait for.
+      const Member& worker = *roster_->Find(id);
+      if (left.needed.on_all_silent || (worker.duty == Duty::kLeaves && !worker.disk_fails()))
+        needed.insert(id);
+    }
     co_return left.needed;
   }
 

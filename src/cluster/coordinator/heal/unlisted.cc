@@ -144,7 +144,24 @@ std::vector<std::string> PrefixesOfLoads(std::span<const ListedLoad> loads, Owne
   return prefixes;
 }
 
+// What was under way at a backup may have been finished since.
+Task<bool> MayBeNewerThanItsRecord(Healer& healer, const Census& census, OwnerId owner) {
+  if (census.IsOrphan(owner)) co_return true;
+  if (census.IsFinished(owner) || healer.agenda.Find({Holding::kDataset, owner}) != nullptr ||
+      healer.agenda.Find({Holding::kEpoch, owner}) != nullptr) {
+    co_return false;
+  }
+  co_return co_await healer.coordinator.catalog.owners.IsRestored(owner);
+}
+
 }  // namespace
+
+Task<bool> UnlistedRescue::AnyOrphans() {
+  std::vector<OwnerId> held;
+  for (const auto& [owner, where] : healer_->stock.owners()) held.push_back(owner);
+  const Census census = co_await healer_->coordinator.catalog.owners.TakeCensus();
+  co_return std::ranges::any_of(held, [&](OwnerId owner) { return census.IsOrphan(owner); });
+}
 
 Task<std::set<WorkerId>> UnlistedRescue::Run() {
   const Semaphore::Permit turn = co_await turns_.Acquire();
@@ -164,7 +181,7 @@ Task<std::set<WorkerId>> UnlistedRescue::Run() {
   std::vector<Charge> charges;
   for (const auto [owner, mark] : news) {
     Charge charge{.owner = owner, .prefixes = PrefixesOfLoads(loads, owner), .mark = mark};
-    if (census.IsOrphan(owner)) charge.prefixes = {""};
+    if (co_await MayBeNewerThanItsRecord(*healer_, census, owner)) charge.prefixes = {""};
     if (charge.prefixes.empty()) {
       settled_[owner] = mark;
     } else {

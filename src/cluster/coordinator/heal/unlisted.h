@@ -1,5 +1,5 @@
 // Saves from draining workers the blobs that no recorded document lists: the blocks of loads that
-// are under way, and orphans, which a later backup may know. Nothing records where the copies go.
+// are under way, and what is newer than a restored backup. Nothing records where the copies go.
 // A loading client looks for them before it seals its part, and the healer does after a restore.
 #pragma once
 
@@ -20,6 +20,9 @@ class UnlistedRescue {
   // Copies what the healer's stock shows, and returns the workers that are still needed. Cheap
   // unless there is something new to copy.
   Task<std::set<WorkerId>> Run();
+
+  // Nothing tells what those lack, so a silent worker may have their last copies.
+  Task<bool> AnyOrphans();
 
  private:
   Healer* healer_;
