@@ -6,12 +6,12 @@
 
 **Cause.** Disks were tested only every 5 s.
 
-**Still open.** A fix had the holders of a part test their disks before the seal, and its own test passed. It was taken back, because three tests of
-waves then passed their bounds: `AWorkerThatMostOthersCannotReachLosesItsCells` (113 s for 96), `AReceiverAtTwoThirdsOfTheSpeedDoesNotSetThePace` (70.8 s for 70.2)
-and `AHiccupCostsAboutItsLengthAndMarksNoWorker`. The fix does not touch jobs, so it probably only shifts the simulator's random choices. That would mean that the
-engine misses those bounds in some seeds. This has not been traced, and must be before the fix comes back.
+**Fix.** The holders of a part test their disks before the seal. All workers do so before parts are joined, and before a repeated load is confirmed.
 
-**Test.** `OpenBug.ALoadCountsNoCopyOnADiskThatHasJustDied` is expected to fail.
+**Tests.** `AilingWorkers.ALoadCountsNoCopyOnADiskThatHasJustDied` and `LoadCopies.NeitherARepetitionNorALastPartCountsADiskThatHasJustDied`.
 
-**Cost of that fix.** One call and one small synced write for each holder at each seal, and up to a second if a disk is busy. A disk that
-hangs, and a worker that has just died, cannot be told from a busy one in that time, and would still count.
+**Cost.** One call and one small synced write for each of those workers, and up to a second if a disk is busy. A disk that
+hangs, and a worker that has just died, cannot be told from a busy one in that time, and still count.
+
+**What failed.** The fix was once taken back, because three tests of waves then passed their bounds. It had only shifted the simulator's random choices.
+It came back unchanged once the waves were fixed.

@@ -18,6 +18,5 @@ their nodes are stopped.
 
 **What else was tried or weighed.** My first fix also waited if all workers had notice and the coordinators stayed, and it eased
 the test of a stopping cluster to fit. A second tester (a model) showed that a cluster with separate metadata hosts then took 3 to
-14 minutes to stop. The test is as it was again. So two cases are still open, since they look like a cluster that stops: all
-workers get notice before any successor is up, or all coordinators are stopped for 15 s during a notice.
-`test_a_notice_waits_for_what_comes_back_in_time` is expected to fail for both.
+14 minutes to stop. The test is as it was again. Two cases stayed open, since they looked like a cluster that stops.
+[Their fix](notice-given-up-for-a-guess.md) replaced these limits.

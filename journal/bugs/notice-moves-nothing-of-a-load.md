@@ -15,7 +15,7 @@ client must have heard of it, which takes 35 s.
 
 **Cost.** The healer takes stock every half second in the first 35 s of a drain. A shorter notice saves the blocks, but still logs
 `drain_given_up`. The healer cannot tell a cache's load from others, so those blocks get all copies until the load ends. Copies
-that a load loses without a notice are still made again only at its end.
+that a load loses without a notice are [made again by its client](piped-load-mends-only-at-its-end.md).
 
 **What else was tried or weighed.** Mending in the client would hear of a notice up to 30 s late, and never while the client is
 paused.
