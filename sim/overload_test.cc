@@ -1,5 +1,4 @@
 // Workers that share too few cores all stall now and then. That must cost time, but little work.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <functional>
@@ -130,11 +129,16 @@ TEST(Overload, AJobCommitsThroughStallsOfEightSeconds) {
   EXPECT_LE(outcome.counts["job_started"], 10);
 }
 
-// Expected to fail, see journal/bugs/long-stalls-stop-all-jobs.md.
-TEST(OpenBug, AJobCommitsThroughStallsOfHalfAMinute) {
-  const std::string violation = OutcomeOfLongStalls(30s).violation;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "client stopped on an error");
+class LongStalls : public testing::TestWithParam<int> {};
+
+TEST_P(LongStalls, AJobCommitsThroughThem) {
+  Outcome outcome = OutcomeOfLongStalls(1s * GetParam());
+  EXPECT_EQ(outcome.violation, "");
+  EXPECT_LE(outcome.counts["job_started"], 10);
 }
+
+INSTANTIATE_TEST_SUITE_P(Seconds, LongStalls, testing::Values(2, 4, 13, 20, 30),
+                         testing::PrintToStringParamName());
 
 // To the coordinator, the outages look like stalls of all workers.
 Task<> LeaveBesideADeathAfterOutages(Duration outage, Cluster& cluster, ApiClient& api) {

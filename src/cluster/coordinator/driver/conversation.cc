@@ -70,7 +70,7 @@ bool Conversation::has_open_topic() const {
 // A request that the kernel has taken may still be on its way, and nothing shows how far it is.
 Duration Conversation::PatienceFor(size_t request_bytes) const {
   constexpr uint64_t kSlowestBytesPerSecond = 4 * kKiB;
-  return kTaskCallPatience + setting_->fleet.roster.slack() +
+  return kTaskCallPatience + setting_->fleet.slack() +
          (Duration(1s) * request_bytes / kSlowestBytesPerSecond);
 }
 
@@ -161,7 +161,7 @@ Task<> Conversation::Ask(Channel& channel) {
   const Duration gather = std::chrono::floor<std::chrono::milliseconds>(TimeToGather());
   request_.set_gather_ms(gather / 1ms);
   const Duration slack = std::min(setting_->crew->slack(), kWorkerSlackMax);
-  request_.set_slack_ms(std::max(slack, setting_->fleet.roster.slack()) / 1ms);
+  request_.set_slack_ms(std::max(slack, setting_->fleet.slack()) / 1ms);
   asked_ = host_->Now();
   gathers_until_ = asked_ + gather;
   poke_at_ = Instant::max();

@@ -53,7 +53,7 @@ ObservedByJob Crew::Observe(WorkerId worker) const {
 
 bool Crew::Answers(WorkerId worker) const {
   const Member* const member = fleet_.roster.Find(worker);
-  return member != nullptr && (member->live || ConditionOf(*member, Observe(worker)).live);
+  return member != nullptr && (member->live || ConditionOf(fleet_.ViewOf(*member), Observe(worker)).live);
 }
 
 bool Crew::Reachable(WorkerId worker) const { return !failed_.contains(worker) && Answers(worker); }
@@ -79,14 +79,14 @@ bool Crew::HasRelapsed(WorkerId worker) const {
 }
 
 std::tuple<Late, double> Crew::Rank(WorkerId worker) const {
-  const Late late = fleet_.roster.Find(worker)->stalls ? Late::kSigns : LateAsSource(worker);
+  const Late late = fleet_.ViewOf(*fleet_.roster.Find(worker)).stalls ? Late::kSigns : LateAsSource(worker);
   return {late, late == Late::kNothing ? 0 : fleet_.roster.ScoreOf(worker)};
 }
 
 const std::vector<const Member*>& Crew::Eligible() {
   if (std::exchange(eligible_generation_, generation()) == generation()) return eligible_;
   eligible_ = WorkersAtHand(fleet_.roster);
-  std::erase_if(eligible_, [this](const Member* one) { return failed_.contains(one->id()); });
+  std::erase_if(eligible_, [this](const Member* one) { return !Reachable(one->id()); });
   const auto is_small = [this](const Member* one) { return IsTooSmall(*one); };
   all_small_ = std::ranges::all_of(eligible_, is_small);
   if (!all_small_) std::erase_if(eligible_, is_small);

@@ -53,7 +53,7 @@ class Crew {
   [[nodiscard]] bool crowded() const { return began_crowded_ || fleet_.scheduler.crowded(); }
 
   // What all of the job's waits grow by, because most workers stall or are slow.
-  [[nodiscard]] Duration slack() const { return std::max(fleet_.roster.slack(), own_slack_); }
+  [[nodiscard]] Duration slack() const { return std::max(fleet_.slack(), own_slack_); }
   void set_own_slack(Duration slack) { own_slack_ = slack; }
 
   [[nodiscard]] bool TookPart(WorkerId worker) const;

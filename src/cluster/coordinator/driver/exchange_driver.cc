@@ -149,7 +149,7 @@ void ExchangeDriver::Review() {
   if ((!waves_ && supply_.longest_wait() > kRestAfterFailure) || runs_.lacks_room())
     segments_.RecallAll();
   // One team's slow mount must not keep the turn from others.
-  if (waves_) waves_->Review(all_stored_ ? crew_.slack() : fleet_.roster.slack());
+  if (waves_) waves_->Review(all_stored_ ? crew_.slack() : fleet_.slack());
   if (attempts_.size() > 0) last_busy_ = reviewed_;
   const double fraction =
       waves_ ? segments_.fraction() : (0.15 * runs_.fraction()) + (0.85 * segments_.fraction());

@@ -148,7 +148,7 @@ Crew::Verdicts Lateness::Judge(std::span<const Attempt* const> under_way, bool r
     arrears_.erase(worker);
     // A worker on a slow link is silent for a moment again and again, and must still be measured.
     const bool was_away =
-        with == Late::kSigns && crew_->LateFor(worker) >= crew_->slack() - fleet_.roster.slack();
+        with == Late::kSigns && crew_->LateFor(worker) >= crew_->slack() - fleet_.slack();
     if (was_away || (with == Late::kWaves && crew_->LateWith(worker) < with)) {
       paces_.Forget(worker);
     }
@@ -177,8 +177,8 @@ Crew::Verdicts Lateness::Verdicts() {
     // Slowness all over does not explain a disk that goes on hanging after most have recovered.
     const bool hangs = fleet_.roster.Find(worker)->stuck() &&
                        now - stuck_since_.try_emplace(worker, now).first->second > kStuckPatience;
-    if (hangs) observed.patience -= crew_->slack() - fleet_.roster.slack();
-    const Late with = ConditionOf(*fleet_.roster.Find(worker), observed).late;
+    if (hangs) observed.patience -= crew_->slack() - fleet_.slack();
+    const Late with = ConditionOf(fleet_.ViewOf(*fleet_.roster.Find(worker)), observed).late;
     if (with != Late::kNothing) late[worker] = with;
     // Nor does the usual lap, in which a hang of all may still count.
     if (hangs && waves_ > 0 && crew_->LateFor(worker) > kStuckPatience)

@@ -25,7 +25,7 @@ Task<bool> Replicator::Run(std::span<pb::Segment> segments, CopyGoal goal, Durat
   const std::set<pb::Segment*> lacking = co_await Reach(segments, goal.needed);
   // Nothing is copied from a silent worker. If it only stalled, another round is all that it takes.
   const auto has_stalled = [&](const Member& holder) {
-    return holder.stalls || (holder.steady_since >= began && fleet_.roster.slack() > 0s);
+    return fleet_.ViewOf(holder).stalls || (holder.steady_since >= began && fleet_.slack() > 0s);
   };
   if (lacking.size() != std::exchange(lacked_, lacking.size())) moved_ = fleet_.host.Now();
   for (const pb::Segment* segment : lacking) {

@@ -134,7 +134,7 @@ void SegmentPlanner::Ended(Attempt& attempt) {
 void SegmentPlanner::Review() {
   any_may_be_free_ = true;
   // Each part pulls from every source, which only idle workers can afford.
-  const bool are_busy = crew_->crowded() || fleet_.roster.slack() > kLateMargin;
+  const bool are_busy = crew_->crowded() || fleet_.slack() > kLateMargin;
   if (in_doubt_.empty() || cells_begun_ == 0)
     cuts_ = goal_.may_split && !job_->has_waves() && !are_busy;
   if (crew_->troubled()) {

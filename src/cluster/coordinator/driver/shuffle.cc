@@ -25,10 +25,10 @@ constexpr std::array<Duration, 3> kSurveyPatiences{2s, 10s, 60s};
 Task<> SurveyOne(Fleet fleet, const pb::SurveyJob& request, Duration patience, WorkerSurvey& survey,
                  std::vector<WorkerSurvey*>& unanswered) {
   Result<pb::JobSurvey> found = co_await Try(fleet.rpc.Ask<pb::JobSurvey>(
-      survey.worker->peer(), request, patience + fleet.roster.slack()));
+      survey.worker->peer(), request, patience + fleet.slack()));
   if (found.ok()) {
     survey.found = std::move(found.value());
-  } else if (survey.worker->live || survey.worker->stalls) {
+  } else if (survey.worker->live || fleet.ViewOf(*survey.worker).stalls) {
     unanswered.push_back(&survey);
   }
 }
@@ -38,7 +38,7 @@ Task<std::vector<WorkerSurvey>> SurveyWorkers(Fleet fleet, const ShuffleSpec& sp
   co_await fleet.roster.Settled();
   std::vector<WorkerSurvey> surveys;
   for (const auto& [id, member] : fleet.roster.members()) {
-    if (member.live || member.stalls) surveys.push_back({.worker = &member});
+    if (member.live || fleet.ViewOf(member).stalls) surveys.push_back({.worker = &member});
   }
   pb::SurveyJob request;
   request.set_job(spec.job);
@@ -195,6 +195,7 @@ Task<pb::Epoch> ExchangeAndCheck(Fleet fleet, const ShuffleSpec& spec, Plan plan
 }  // namespace
 
 Task<> Shuffle(Fleet fleet, ShuffleSpec spec, ShuffleProgress& progress, EpochCommitter commit) {
+  fleet.is_for_job = true;
   if (!spec.records && IsWorthCounting(spec.mix)) {
     spec.records = co_await CountRecords(fleet, spec, progress);
   }

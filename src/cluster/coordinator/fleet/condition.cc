@@ -117,13 +117,15 @@ bool HoldsUpWaves(const ObservedByJob& job) {
 
 }  // namespace
 
+Duration SlackOf(std::span<const Observed> workers) { return kSlackForEachStall * UsualStall(workers); }
+
 Norm NormOf(std::span<const Observed> workers) {
   Workers live;
   for (const Observed& worker : workers) {
     if (IsHeard(worker)) live.push_back(&worker);
   }
   Norm norm{.silence = std::max(MedianOf(live, &Observed::silence) * 3 / 2, kUsualSilenceMin),
-            .slack = kSlackForEachStall * UsualStall(workers)};
+            .slack = SlackOf(workers)};
   CompareScores(live, norm);
   CompareDisks(std::move(live), norm);
   return norm;

@@ -97,6 +97,7 @@ struct Norm {
 };
 
 Norm NormOf(std::span<const Observed> workers);
+Duration SlackOf(std::span<const Observed> workers);  // As in that.
 
 // For all jobs. Never more than half of the workers are suspects.
 Condition ConditionOf(const Observed& worker, const Norm& norm);

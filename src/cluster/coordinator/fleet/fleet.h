@@ -26,6 +26,15 @@ struct Fleet {
   RpcClient& rpc;  // With the cluster's pass.
   Roster& roster;
   Scheduler& scheduler;
+
+  // Only a job waits for workers that stall for up to a minute. A dead worker looks the same for so
+  // long, and whatever saves data must not wait for that.
+  bool is_for_job = false;
+
+  [[nodiscard]] Duration slack() const { return is_for_job ? roster.slack_for_jobs() : roster.slack(); }
+  [[nodiscard]] const Condition& ViewOf(const Member& worker) const {
+    return is_for_job ? worker.for_jobs : worker;
+  }
 };
 
 // Stores a serialized message too large for the metadata store, such as a pb::Dataset or a

@@ -43,7 +43,8 @@ Task<> TestDiskOf(Fleet fleet, WorkerId id) {
 Task<> ThrowOnceMissed(Fleet fleet, const Member& member) {
   // A worker that seems to stall may be dead, and one that has had notice cannot wait for it.
   const auto leaves = [](const auto& one) { return one.second.duty == Duty::kLeaves; };
-  while (member.live || (member.stalls && std::ranges::none_of(fleet.roster.members(), leaves))) {
+  while (member.live ||
+         (fleet.ViewOf(member).stalls && std::ranges::none_of(fleet.roster.members(), leaves))) {
     co_await fleet.host.Sleep(kPauseBeforeRetry);
   }
   throw Error(ErrorKind::kUnavailable, "{} has fallen silent", member.name());

@@ -9,6 +9,7 @@
 
 #include "cluster/coordinator/fleet/condition.h"
 #include "cluster/coordinator/fleet/sites.h"
+#include "cluster/coordinator/fleet/stalls.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/membership.pb.h"
 #include "cluster/protocol/score.h"
@@ -33,6 +34,8 @@ struct Member : Condition {
   int64_t silent_ticks = 0;
   Score score;
   Score stall_seconds;    // As in Observed. It fades in the same way.
+  Stalls long_stalls;
+  Condition for_jobs;     // The verdict if those count. See Fleet::is_for_job.
   bool ousted = true;     // As in Observed.
   bool replaced = false;  // It is no longer in the register: another has its name, or it is gone.
   bool gave_notice = false;  // Its node is about to stop this run of it.

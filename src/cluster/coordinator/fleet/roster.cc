@@ -33,6 +33,10 @@ auto StandingOf(const Condition& worker) {
   return std::tuple(worker.live, worker.expected, worker.disk_fails(), worker.duty);
 }
 
+auto LatenessOf(const Condition& worker) {
+  return std::tuple(worker.late, worker.suspect, worker.stalls);
+}
+
 }  // namespace
 
 Roster::Roster(Host& host, RpcServer& server)
@@ -90,10 +94,11 @@ void Roster::Note(const pb::Heartbeat& heartbeat, Member& member) {
   member.heartbeat.set_machine(std::move(*earlier.mutable_machine()));
   member.heartbeat.set_rack(std::move(*earlier.mutable_rack()));
   member.site = Site::Of(heartbeat);
-  // After a longer silence it was away, and not short of cores.
-  const double stall = Seconds((member.silent_ticks * kReviewInterval) - kUsualGapMax);
-  if (earlier.incarnation() == heartbeat.incarnation() && stall < Score::kMax) {
-    member.stall_seconds.RaiseTo(stall, now);
+  if (earlier.incarnation() == heartbeat.incarnation()) {
+    const Duration stall = (member.silent_ticks * kReviewInterval) - kUsualGapMax;
+    // After a longer silence it was likely away, and not short of cores.
+    if (Seconds(stall) < Score::kMax) member.stall_seconds.RaiseTo(Seconds(stall), now);
+    member.long_stalls.NoteEnded(stall, now);
   }
   member.heard = now;
   member.silent_ticks = 0;
@@ -167,20 +172,28 @@ Observed Roster::Observe(const Member& member) const {
           .maintained = IsInMaintenance(member.id())};
 }
 
+Observed Roster::ForJobs(const Member& member, Observed observed) const {
+  observed.stall = member.long_stalls.At(host_->Now());
+  observed.was_overdue = member.for_jobs.late == Late::kSigns && member.silent_ticks > 0;
+  return observed;
+}
+
 void Roster::Review(Member& member, const Observed& observed) {
+  const Condition was_for_jobs =
+      std::exchange(member.for_jobs, ConditionOf(ForJobs(member, observed), norm_for_jobs_));
   const Condition was =
       std::exchange(static_cast<Condition&>(member), ConditionOf(observed, norm_));
-  if (was == member) return;
+  if (was == member && was_for_jobs == member.for_jobs) return;
   member.heard_while_drained =
       member.duty == Duty::kDrained && (member.live || member.heard_while_drained);
   if (was.live && !member.live && !member.ousted) host_->Log("worker_silent", "{}", member.name());
   if (member.suspect && !was.suspect) {
     host_->Log("worker_suspect", "{} gets no new work for a while", member.name());
   }
-  if (was.late != member.late || was.suspect != member.suspect || was.stalls != member.stalls)
+  if (LatenessOf(was) != LatenessOf(member) || LatenessOf(was_for_jobs) != LatenessOf(member.for_jobs))
     ++late_changes_;
   late_.erase(member.id());
-  if (member.late != Late::kNothing) late_.insert(member.id());
+  if (std::max(member.late, member.for_jobs.late) != Late::kNothing) late_.insert(member.id());
   if (member.drains() && !was.drains()) last_drain_began_ = host_->Now();
   if (was.disk != member.disk) headcount_.reset();
   if (StandingOf(was) != StandingOf(member)) Changed();
@@ -190,7 +203,11 @@ void Roster::ReviewAll() {
   std::vector<Observed> observed;
   observed.reserve(members_.size());
   for (const auto& [id, member] : members_) observed.push_back(Observe(member));
-  norm_ = NormOf(observed);
+  norm_for_jobs_ = norm_ = NormOf(observed);
+  std::vector<Observed> for_jobs;
+  for_jobs.reserve(members_.size());
+  for (const auto& [id, member] : members_) for_jobs.push_back(ForJobs(member, observed[for_jobs.size()]));
+  norm_for_jobs_.slack = SlackOf(for_jobs);
   for (auto next = observed.begin(); auto& [id, member] : members_) Review(member, *next++);
   for (auto& [id, member] : unheard_) Review(member);
 }

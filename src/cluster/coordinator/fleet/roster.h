@@ -149,6 +149,7 @@ class Roster {
   // The workers that are late for all jobs.
   [[nodiscard]] const std::set<WorkerId>& late() const { return late_; }
   [[nodiscard]] Duration slack() const { return norm_.slack; }
+  [[nodiscard]] Duration slack_for_jobs() const { return norm_for_jobs_.slack; }
 
   // Has all workers keep their links' queues short for a few seconds, since more may follow.
   void MakeWayForSmallJob() { make_way_until_ = host_->Now() + 2s; }
@@ -167,6 +168,7 @@ class Roster {
   pb::HeartbeatReply ReplyTo(const Member& member);
 
   [[nodiscard]] Observed Observe(const Member& member) const;
+  [[nodiscard]] Observed ForJobs(const Member& member, Observed observed) const;
   void Review(Member& member) { Review(member, Observe(member)); }
   void Review(Member& member, const Observed& observed);
   void ReviewAll();
@@ -189,6 +191,7 @@ class Roster {
   bool awaits_register_ = false;
   Twins twins_;
   Norm norm_;
+  Norm norm_for_jobs_;
   std::unordered_map<std::string, Instant> shown_at_;
   std::set<WorkerId> draining_;
   std::set<std::string> draining_names_;

@@ -241,12 +241,12 @@ Task<> Survey::Ask(Fleet fleet, WorkerId id, Duration patience) {
   const Member* const member = roster.Find(id);
   Answer answer{.worker = id,
                 .location = member == nullptr ? Location{id, id} : LocationOf(*member)};
-  if (member != nullptr && MayAnswer(*member)) {
+  if (member != nullptr && (member->live || fleet.ViewOf(*member).stalls)) {
     pb::ListBlobs request;
     request.set_owner(scope_.owner);
     request.set_permit(scope_.permit);
     request.set_as_marks(true);
-    auto held = co_await Try(ListBlobsOn(fleet, *member, request, patience + roster.slack()));
+    auto held = co_await Try(ListBlobsOn(fleet, *member, request, patience + fleet.slack()));
     roster.NoteAnswer(id, held.ok());
     asked_in_vain_ |= !held.ok();
     if (held.ok()) {

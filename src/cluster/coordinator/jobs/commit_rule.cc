@@ -43,7 +43,8 @@ Task<> WeighCache(CoordinatorContext& coordinator, const StoredDataset& cache, S
 // the blobs that it lists must be whole with those.
 Task<> WeighOne(CoordinatorContext& coordinator, const StoredDataset& dataset, Standing& all) {
   if (dataset->contents().cached()) co_return co_await WeighCache(coordinator, dataset, all);
-  const Fleet& fleet = coordinator.fleet;
+  Fleet fleet = coordinator.fleet;
+  fleet.is_for_job = true;
   const pb::Blob& document = dataset->contents().document();
   const BlobList listed(co_await OrUnavailable(coordinator.documents.Dataset(document)));
   BlobList blobs = listed;
@@ -94,7 +95,7 @@ std::set<WorkerId> SilentWorkers(const Roster& roster) {
   std::set<WorkerId> silent;
   if (roster.MachinesWritable() >= roster.Machines()) return silent;
   for (const auto& [name, member] : roster.ByName()) {
-    if (member->live ? member->disk_fails() : !member->stalls) silent.insert(member->id());
+    if (member->live ? member->disk_fails() : !member->for_jobs.stalls) silent.insert(member->id());
   }
   return silent;
 }

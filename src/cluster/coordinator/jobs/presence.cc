@@ -86,7 +86,7 @@ Task<> Presence::Register(int64_t& lease) {
     lease = co_await meta.GrantLease(kCoordinatorLease);
   // Those that only stall count, or jobs would change hands whenever one wakes.
   const auto is_heard = [](const Member& one) {
-    return (one.live || one.stalls) && !one.drains() && !one.replaced;
+    return (one.live || one.for_jobs.stalls) && !one.drains() && !one.replaced;
   };
   self_.set_workers(
       std::ranges::count_if(coordinator_->fleet.roster.members() | std::views::values, is_heard));
