@@ -15,6 +15,9 @@ namespace {
 constexpr Duration kSearchInterval = 1s;
 constexpr Duration kSearchPauseForEachBlock = 20us;  // Ten times what it costs to seek one.
 
+constexpr Duration kDocumentPatience = 5s;
+static_assert(kDocumentPatience + (2 * kSearchInterval) < kLostBlockPatience);
+
 std::string Describe(BlockState state, uint64_t first_number, const std::string& absent_holders) {
   const std::string records = fmt::format("the records from number {} on", first_number);
   switch (state) {
@@ -45,13 +48,14 @@ std::string Describe(BlockState state, uint64_t first_number, const std::string&
 }  // namespace
 
 BlockSupply::BlockSupply(Fleet fleet, Crew& crew, JobBlocks& slots, pb::Waves waves,
-                         Rereader reread)
+                         Rereader reread, DocumentFinder find_document)
     : fleet_(fleet),
       crew_(&crew),
       slots_(&slots),
       waves_(std::move(waves)),
       files_(fleet, crew),
       rereads_(fleet.host, std::move(reread)),
+      find_document_(std::move(find_document)),
       stored_(slots.size(), waves_),
       search_(fleet.host) {}
 
@@ -158,7 +162,8 @@ BlockState BlockSupply::Judge(uint32_t slot, const BlockWait& wait,
   };
   return JudgeBlock(
       {.source = rereads_.StateOf(slots_->dataset(slot)),
-       .holder_is_absent = absentees.HasAny(holders),
+       .holder_is_absent =
+           absentees.HasAny(holders) || documents_away_.contains(slots_->dataset(slot)),
        .holder_is_live = std::ranges::any_of(holders, std::bind_front(&Roster::IsLive, &roster)),
        .holder_has_its_disk = std::ranges::any_of(holders, has_its_disk),
        .sought = wait.sought,
@@ -170,8 +175,9 @@ std::string BlockSupply::Explain(uint32_t slot, BlockState state,
   const uint32_t dataset = slots_->dataset(slot);
   if (slots_->in_place(slot) && !files_.FailureOf(dataset).empty())
     return files_.FailureOf(dataset);
-  const std::string what =
-      Describe(state, slots_->first_number(slot), absentees.Names(slots_->holders(slot)));
+  std::string absent = absentees.Names(slots_->holders(slot));
+  if (absent.empty()) absent = "the index that names it is out of reach too";
+  const std::string what = Describe(state, slots_->first_number(slot), absent);
   std::string cause = rereads_.FailureOf(dataset);
   const bool is_read = state == BlockState::kBeingReread || state == BlockState::kAwaitsSource;
   if (cause.empty() && is_read) cause = slots_->FileOf(slot);
@@ -190,9 +196,25 @@ Task<> BlockSupply::Search(std::vector<uint32_t> slots) {
       missing[slots_->dataset(slot)].push_back(slots_->index(slot));
     }
   }
+  for (const auto& [dataset, blocks] : missing) co_await FollowMoves(dataset, slots);
   stored_.Regroup(std::bind_front(&BlockSupply::PlightOf, this));
   for (auto& [dataset, blocks] : missing) {
     if (rereads_.MayAsk(dataset)) co_await AskSource(dataset, std::move(blocks));
+  }
+}
+
+// A search finds only the new holders that answer. Whoever reads a source asks about the others
+// too.
+Task<> BlockSupply::FollowMoves(uint32_t dataset, const std::vector<uint32_t>& slots) {
+  if (!find_document_ || rereads_.StateOf(dataset) != SourceState::kNone) co_return;
+  auto document =
+      co_await Try(Within(fleet_.host, kDocumentPatience, "the index", find_document_(dataset)));
+  documents_away_.erase(dataset);
+  if (document.Is(ErrorKind::kUnavailable)) documents_away_.insert(dataset);
+  if (!document.ok()) co_return;
+  for (const uint32_t slot : slots) {
+    if (slots_->dataset(slot) != dataset || slots_->in_place(slot)) continue;
+    slots_->AddSilentHolders(fleet_.roster, slot, *document.value());
   }
 }
 

@@ -28,7 +28,8 @@ namespace eshuf {
 
 class BlockSupply {
  public:
-  BlockSupply(Fleet fleet, Crew& crew, JobBlocks& slots, pb::Waves waves, Rereader reread);
+  BlockSupply(Fleet fleet, Crew& crew, JobBlocks& slots, pb::Waves waves, Rereader reread,
+              DocumentFinder find_document = {});
 
   // The holders within reach, or the workers that may see the block's files. Empty if the block is
   // awaited. It lasts until the next call. Throws kInvalid if the files are lost.
@@ -92,6 +93,7 @@ class BlockSupply {
                                     const Absentees& absentees) const;
   void StartSearch();
   Task<> Search(std::vector<uint32_t> slots);
+  Task<> FollowMoves(uint32_t dataset, const std::vector<uint32_t>& slots);
   Task<> AskSource(uint32_t dataset, std::vector<uint32_t> blocks);
 
   Fleet fleet_;
@@ -100,6 +102,8 @@ class BlockSupply {
   pb::Waves waves_;
   FileReaders files_;
   Rereads rereads_;
+  DocumentFinder find_document_;
+  std::set<uint32_t> documents_away_;  // Datasets whose blocks may have moved anywhere.
 
   std::vector<WorkerId> holders_;  // The last that were returned.
   std::set<uint32_t> doubted_;     // Slots whose holders must be asked before another try.

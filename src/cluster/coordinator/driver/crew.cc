@@ -53,7 +53,8 @@ ObservedByJob Crew::Observe(WorkerId worker) const {
 
 bool Crew::Answers(WorkerId worker) const {
   const Member* const member = fleet_.roster.Find(worker);
-  return member != nullptr && (member->live || ConditionOf(fleet_.ViewOf(*member), Observe(worker)).live);
+  return member != nullptr &&
+         (member->live || ConditionOf(fleet_.ViewOf(*member), Observe(worker)).live);
 }
 
 bool Crew::Reachable(WorkerId worker) const { return !failed_.contains(worker) && Answers(worker); }
@@ -79,7 +80,8 @@ bool Crew::HasRelapsed(WorkerId worker) const {
 }
 
 std::tuple<Late, double> Crew::Rank(WorkerId worker) const {
-  const Late late = fleet_.ViewOf(*fleet_.roster.Find(worker)).stalls ? Late::kSigns : LateAsSource(worker);
+  const Late late =
+      fleet_.ViewOf(*fleet_.roster.Find(worker)).stalls ? Late::kSigns : LateAsSource(worker);
   return {late, late == Late::kNothing ? 0 : fleet_.roster.ScoreOf(worker)};
 }
 

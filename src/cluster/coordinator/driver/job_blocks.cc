@@ -8,6 +8,7 @@
 #include "cluster/protocol/coding.h"
 #include "cluster/protocol/digests.h"
 #include "cluster/protocol/task_memory.h"
+#include "cluster/store/remote_blobs.h"
 #include "records/order/exclusions.h"
 #include "records/order/mixture.h"
 
@@ -322,6 +323,21 @@ Task<std::vector<uint32_t>> JobBlocks::Rediscover(Fleet fleet, const std::vector
   std::vector<uint32_t> readable = slots;
   std::erase_if(readable, [&](uint32_t slot) -> bool { return is_missing[FirstOfItsBlock(slot)]; });
   co_return readable;
+}
+
+void JobBlocks::AddSilentHolders(const Roster& roster, uint32_t slot, const PackedDataset& later) {
+  if (index(slot) >= later.size()) return;
+  pb::Blob listed;
+  later.Read(index(slot), listed);
+  if (MarkOf(listed) != MarkOf(BlobOf(slot))) return;
+  Holders known = holders(slot);
+  for (const WorkerId id : HoldersOf(listed)) {
+    const Member* const member = roster.Find(id);
+    const bool answers =
+        member != nullptr && member->reach == Reach::kAnswers && !member->disk_fails();
+    if (!answers && std::ranges::count(known, id) == 0) known.push_back(id);
+  }
+  if (known != holders(slot)) rediscovered_[FirstOfItsBlock(slot)] = std::move(known);
 }
 
 }  // namespace eshuf

@@ -97,6 +97,9 @@ class JobBlocks {
   // Returns those that some worker can read, in the same order.
   Task<std::vector<uint32_t>> Rediscover(Fleet fleet, const std::vector<uint32_t>& slots);
 
+  // Those that a later document of the block's dataset lists, and that do not say what they hold.
+  void AddSilentHolders(const Roster& roster, uint32_t slot, const PackedDataset& later);
+
  private:
   // What planning reads of every block, several times. A job can have tens of millions.
   struct Slot {

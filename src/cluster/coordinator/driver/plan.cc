@@ -21,7 +21,8 @@ Task<Plan> MakePlan(Fleet fleet, const ShuffleSpec& spec, ShuffleProgress& progr
   }
   Plan plan{.slots = std::move(slots),
             .coding = JobCoding(spec.datasets, spec.mix),
-            .reread = spec.reread};
+            .reread = spec.reread,
+            .find_document = spec.find_document};
   const bool mixes = !spec.mix.sources().empty();
   const pb::Amount& input = plan.slots.input();
   const uint64_t records =

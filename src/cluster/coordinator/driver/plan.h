@@ -23,6 +23,7 @@ struct Plan {
   Sizing sizing;
   pb::ExchangeJob job;  // What the workers are told.
   Rereader reread;
+  DocumentFinder find_document;
 };
 
 // Waits for a live worker. The plan refers to `spec`'s datasets.

@@ -24,8 +24,8 @@ constexpr std::array<Duration, 3> kSurveyPatiences{2s, 10s, 60s};
 
 Task<> SurveyOne(Fleet fleet, const pb::SurveyJob& request, Duration patience, WorkerSurvey& survey,
                  std::vector<WorkerSurvey*>& unanswered) {
-  Result<pb::JobSurvey> found = co_await Try(fleet.rpc.Ask<pb::JobSurvey>(
-      survey.worker->peer(), request, patience + fleet.slack()));
+  Result<pb::JobSurvey> found = co_await Try(
+      fleet.rpc.Ask<pb::JobSurvey>(survey.worker->peer(), request, patience + fleet.slack()));
   if (found.ok()) {
     survey.found = std::move(found.value());
   } else if (survey.worker->live || fleet.ViewOf(*survey.worker).stalls) {

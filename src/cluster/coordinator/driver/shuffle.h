@@ -33,6 +33,10 @@ struct CopyGoal {
 // kInvalid if it has changed, or without a text if there is none. Anything else ends the shuffle.
 using Rereader = std::function<Task<>(uint32_t dataset, BlocksWanted blocks)>;
 
+// The document that the dataset at this place in the job has now. It lists the holders to which
+// blocks have moved since the job began. Throws kUnavailable while it is out of reach.
+using DocumentFinder = std::function<Task<std::shared_ptr<const PackedDataset>>(uint32_t dataset)>;
+
 struct ShuffleSpec {
   JobId job;  // The owner of the segments.
   std::string team;
@@ -48,7 +52,8 @@ struct ShuffleSpec {
   // Asked after the exchange, since the answer may change while that runs. If unset, one copy.
   std::function<Task<CopyGoal>(size_t segments)> copy_goal;
 
-  Rereader reread;  // For blocks that no worker shows. It may be empty.
+  Rereader reread;  // For blocks that no worker shows. It may be empty. So may the next.
+  DocumentFinder find_document;
 
   // From ChooseCells. Store it with the job, so that the next driver can keep this one's work.
   uint32_t cells = 0;

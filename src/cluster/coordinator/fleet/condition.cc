@@ -117,7 +117,9 @@ bool HoldsUpWaves(const ObservedByJob& job) {
 
 }  // namespace
 
-Duration SlackOf(std::span<const Observed> workers) { return kSlackForEachStall * UsualStall(workers); }
+Duration SlackOf(std::span<const Observed> workers) {
+  return kSlackForEachStall * UsualStall(workers);
+}
 
 Norm NormOf(std::span<const Observed> workers) {
   Workers live;

@@ -31,7 +31,9 @@ struct Fleet {
   // long, and whatever saves data must not wait for that.
   bool is_for_job = false;
 
-  [[nodiscard]] Duration slack() const { return is_for_job ? roster.slack_for_jobs() : roster.slack(); }
+  [[nodiscard]] Duration slack() const {
+    return is_for_job ? roster.slack_for_jobs() : roster.slack();
+  }
   [[nodiscard]] const Condition& ViewOf(const Member& worker) const {
     return is_for_job ? worker.for_jobs : worker;
   }

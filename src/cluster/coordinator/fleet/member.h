@@ -33,15 +33,15 @@ struct Member : Condition {
   Instant heard;
   int64_t silent_ticks = 0;
   Score score;
-  Score stall_seconds;    // As in Observed. It fades in the same way.
+  Score stall_seconds;  // As in Observed. It fades in the same way.
   Stalls long_stalls;
   Condition for_jobs;     // The verdict if those count. See Fleet::is_for_job.
   bool ousted = true;     // As in Observed.
   bool replaced = false;  // It is no longer in the register: another has its name, or it is gone.
-  bool gave_notice = false;  // Its node is about to stop this run of it.
-  int64_t notice_tick = 0;   // When it last said so.
-  Instant steady_since;      // It has been live, and in the same state, from then on.
-  bool heard_while_drained = false;
+  bool gave_notice = false;           // Its node is about to stop this run of it.
+  int64_t notice_tick = 0;            // When it last said so.
+  Instant steady_since;               // It has been live, and in the same state, from then on.
+  bool heard_while_drained = false;   // Or it may have been, before this coordinator began.
   bool was_shaken = false;            // Its state has been seen to change.
   std::optional<Instant> mute_since;  // It has not said which blobs it has, though it was asked.
   std::optional<Instant>

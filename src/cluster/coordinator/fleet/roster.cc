@@ -185,12 +185,14 @@ void Roster::Review(Member& member, const Observed& observed) {
       std::exchange(static_cast<Condition&>(member), ConditionOf(observed, norm_));
   if (was == member && was_for_jobs == member.for_jobs) return;
   member.heard_while_drained =
-      member.duty == Duty::kDrained && (member.live || member.heard_while_drained);
+      member.duty == Duty::kDrained &&
+      (member.live || member.heard_while_drained || draining_from_before_.contains(member.id()));
   if (was.live && !member.live && !member.ousted) host_->Log("worker_silent", "{}", member.name());
   if (member.suspect && !was.suspect) {
     host_->Log("worker_suspect", "{} gets no new work for a while", member.name());
   }
-  if (LatenessOf(was) != LatenessOf(member) || LatenessOf(was_for_jobs) != LatenessOf(member.for_jobs))
+  if (LatenessOf(was) != LatenessOf(member) ||
+      LatenessOf(was_for_jobs) != LatenessOf(member.for_jobs))
     ++late_changes_;
   late_.erase(member.id());
   if (std::max(member.late, member.for_jobs.late) != Late::kNothing) late_.insert(member.id());
@@ -206,7 +208,8 @@ void Roster::ReviewAll() {
   norm_for_jobs_ = norm_ = NormOf(observed);
   std::vector<Observed> for_jobs;
   for_jobs.reserve(members_.size());
-  for (const auto& [id, member] : members_) for_jobs.push_back(ForJobs(member, observed[for_jobs.size()]));
+  for (const auto& [id, member] : members_)
+    for_jobs.push_back(ForJobs(member, observed[for_jobs.size()]));
   norm_for_jobs_.slack = SlackOf(for_jobs);
   for (auto next = observed.begin(); auto& [id, member] : members_) Review(member, *next++);
   for (auto& [id, member] : unheard_) Review(member);
@@ -414,6 +417,8 @@ void Roster::SetDraining(const std::set<std::string>& workers) {
       draining_names_.insert(worker);
     }
   }
+  if (drains_read_ == Instant::min()) draining_from_before_ = draining_;
+  std::erase_if(draining_from_before_, [this](WorkerId id) { return !draining_.contains(id); });
   ReviewAll();
   Changed();
 }

@@ -194,6 +194,7 @@ class Roster {
   Norm norm_for_jobs_;
   std::unordered_map<std::string, Instant> shown_at_;
   std::set<WorkerId> draining_;
+  std::set<WorkerId> draining_from_before_;  // This coordinator began.
   std::set<std::string> draining_names_;
   std::map<WorkerId, int64_t> maintained_until_;
   Instant last_drain_began_ = Instant::min();

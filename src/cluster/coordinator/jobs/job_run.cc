@@ -46,6 +46,12 @@ Task<> LoadInput(CoordinatorContext& coordinator, const Record::Input& input,
   loaded = std::move(document.value());
 }
 
+Task<std::shared_ptr<const PackedDataset>> LatestDocument(CoordinatorContext& coordinator,
+                                                          OwnerId id) {
+  StoredDataset dataset = co_await coordinator.catalog.datasets.Get(id);
+  co_return co_await FindDocument(coordinator, std::move(dataset));
+}
+
 Task<ShuffleSpec> CheckedSpecOf(CoordinatorContext& coordinator, const Record& job,
                                 JobStart start) {
   co_await RequireRights(coordinator.catalog.meta, job);
@@ -384,6 +390,9 @@ Task<ShuffleSpec> SpecOf(CoordinatorContext& coordinator, Record job, JobStart s
                     uint32_t place, BlocksWanted blocks) {
     const OwnerId dataset(inputs[static_cast<int>(place)].id());
     return RereadForShuffle(coordinator, dataset, documents[place], std::move(blocks));
+  };
+  spec.find_document = [&coordinator, inputs = job.datasets()](uint32_t place) {
+    return LatestDocument(coordinator, OwnerId(inputs[static_cast<int>(place)].id()));
   };
   co_return spec;
 }

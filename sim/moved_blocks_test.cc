@@ -1,0 +1,85 @@
+// A job waits for its blocks, whatever has become of their holders or its coordinator meanwhile.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "sim/beds.h"
+#include "sim/departures.h"
+#include "sim/operations.h"
+#include "sim/script.h"
+
+namespace eshuf::sim {
+namespace {
+
+Task<std::string> Submit(ApiClient& api) {
+  const nlohmann::json request{{"datasets", {"data"}}, {"seed", "1"}, {"spare", false}};
+  co_return (co_await api.Post("/v1/jobs", request)).at("job");
+}
+
+Task<> ExpectCommit(ApiClient& api, std::string job) {
+  nlohmann::json status;
+  for (int second = 0; second < 600 && status["state"] != "committed"; ++second) {
+    co_await api.host().Sleep(1s);
+    status = co_await api.Get("/v1/jobs/" + job);
+  }
+  EXPECT_EQ(status.at("state"), "committed") << status.dump();
+}
+
+// The job is far larger than its dataset, so that it outlasts the drains.
+Task<> RebootTheNewHolders(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 1'000'000, 24);
+  const nlohmann::json request{
+      {"datasets", std::vector<std::string>(100, "data")}, {"seed", "1"}, {"spare", false}};
+  const std::string job = (co_await api.Post("/v1/jobs", request)).at("job");
+  co_await api.host().Sleep(1s);
+  const auto [block, old] = *PlacesOf(cluster, kBlocks).begin();
+  for (const size_t machine : old) co_await SetDraining(cluster, cluster.machines[machine], true);
+  std::set<size_t> now = old;
+  while (std::ranges::find_first_of(now, old) != now.end()) {
+    co_await api.host().Sleep(500ms);
+    now = PlacesOf(cluster, kBlocks).at(block);
+  }
+  EXPECT_EQ((co_await api.Get("/v1/jobs/" + job)).at("state"), "running");
+  for (const size_t machine : now) WorkerOn(cluster, machine).Halt(false);
+  for (const size_t machine : old) {
+    WorkerOn(cluster, machine).Halt(false);
+    WorkerOn(cluster, machine).Resume(false);
+  }
+  co_await api.host().Sleep(120s);
+  for (const size_t machine : now) WorkerOn(cluster, machine).Resume(false);
+  co_await ExpectCommit(api, job);
+}
+
+TEST(MovedBlocks, AJobWaitsForHoldersThatGotThemAfterItBegan) {
+  ClusterPlan plan = BedNamed("deep").cluster;
+  plan.machines = 8;
+  plan.hardware->link_bytes_per_second = 100'000;
+  plan.copies = 1;
+  EXPECT_EQ(Play(1, plan, RebootTheNewHolders).violation, "");
+}
+
+Task<> RebootDrainingHoldersAndCoordinators(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 200'000, 40);
+  const std::set<size_t> away = PlacesOf(cluster, kBlocks).begin()->second;
+  for (const size_t machine : away) WorkerOn(cluster, machine).Halt(false);
+  for (const size_t machine : away) co_await SetDraining(cluster, cluster.machines[machine], true);
+  const std::string job = co_await Submit(api);
+  co_await api.host().Sleep(10s);
+  RestartCoordinators(cluster);
+  co_await api.host().Sleep(300s);
+  for (const size_t machine : away) WorkerOn(cluster, machine).Resume(false);
+  co_await ExpectCommit(api, job);
+}
+
+TEST(MovedBlocks, ANewCoordinatorWaitsForHoldersThatRebootDuringTheirDrain) {
+  EXPECT_EQ(
+      Play(1, {.machines = 7, .coordinators = 1}, RebootDrainingHoldersAndCoordinators).violation,
+      "");
+}
+
+}  // namespace
+}  // namespace eshuf::sim
