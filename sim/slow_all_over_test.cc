@@ -134,7 +134,19 @@ std::vector<Trial> Trials() {
           {.name = "Links",
            .machines = 8,
            .slow = {&Hardware::link_in, &Hardware::link_out},
-           .needs_seconds = 105}};
+           .needs_seconds = 105},
+          {.name = "DisksTenTimes", .machines = 8, .slowness = 10, .needs_seconds = 12},
+          {.name = "CoresTenTimes",
+           .machines = 8,
+           .memory_bytes = 32'000'000,
+           .slow = {&Hardware::cores},
+           .slowness = 10,
+           .needs_seconds = 12},
+          {.name = "LinksTenTimes",
+           .machines = 8,
+           .slow = {&Hardware::link_in, &Hardware::link_out},
+           .slowness = 10,
+           .needs_seconds = 10.5}};
 }
 
 INSTANTIATE_TEST_SUITE_P(Slow, SlowAllOver, testing::ValuesIn(Trials()),
