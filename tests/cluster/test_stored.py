@@ -52,8 +52,8 @@ def test_a_stored_cluster_opens_whole(stored, tmp_path):
     wait_until(lambda: not any(path.exists() for path in lists), "the lists are removed")
     assert {path: path.read_bytes() for path in lasting} == lasting
     identities = [path.read_bytes() for path in stored.folder.glob("worker-*/identity")]
-    assert [struct.unpack("<8xI4x", identity) for identity in identities] == [(5,)] * 3
-    assert len(list(stored.folder.glob("worker-*/version-5"))) == 3
+    assert [struct.unpack("<8xI4x", identity) for identity in identities] == [(6,)] * 3
+    assert len(list(stored.folder.glob("worker-*/version-6"))) == 3
 
 
 @every_version
@@ -84,7 +84,7 @@ def test_blocks_from_before_waves_are_shuffled_in_waves(stored, tmp_path):
     assert same
 
 
-@pytest.mark.parametrize("stored", [FOLDER / "format-5.tar.xz"], indirect=True)
+@pytest.mark.parametrize("stored", [FOLDER / f"format-{n}.tar.xz" for n in (5, 6)], indirect=True)
 def test_stored_caches_outlive_every_workers_blobs(stored):
     """The coordinators' documents and the sources are all that is left."""
     assert list(stored.folder.glob(f"worker-*/blobs/{stored.names['recoded']}/s-*-*-*-*"))
@@ -222,7 +222,7 @@ def written(tmp_path, start_cluster):
 def test_a_worker_writes_the_documented_bytes(written):
     [worker] = written.json("workers")["workers"]
     identity = (written.folder / "worker-0/identity").read_bytes()
-    assert identity == identity_file(int(worker["id"], 16), version=5)
+    assert identity == identity_file(int(worker["id"], 16), version=6)
 
     [block] = blobs_in(written.folder, "block-0-*").values()
     assert contents_of(block) == b"".join(LINES) + struct.pack("<6000I", *map(len, LINES))
@@ -350,7 +350,7 @@ def test_a_worker_that_cannot_raise_its_folders_version_still_serves(written):
 
 def test_a_later_versions_worker_folder_is_refused_and_kept(written):
     written.down()
-    (written.folder / "worker-0/identity").write_bytes(identity_file(7, version=6))
+    (written.folder / "worker-0/identity").write_bytes(identity_file(7, version=7))
     for path, file in blobs_in(written.folder).items():
         path.write_bytes(file[:-1] + b"3")
     before = blobs_in(written.folder)
@@ -361,7 +361,7 @@ def test_a_later_versions_worker_folder_is_refused_and_kept(written):
 def test_a_later_versions_folder_is_refused_though_its_identity_is_damaged(written):
     written.down()
     (written.folder / "worker-0/identity").write_bytes(bytes(16))
-    (written.folder / "worker-0/version-6").touch()
+    (written.folder / "worker-0/version-7").touch()
     assert "needs a newer eshuf" in written.fail("cluster", "up", "--dir", written.folder)
     assert (written.folder / "worker-0/identity").read_bytes() == bytes(16)
 
