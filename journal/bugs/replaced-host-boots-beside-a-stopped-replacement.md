@@ -11,10 +11,13 @@ replacement from etcd. One that thawed could do the same to a running replacemen
 that from a quorum runs only once another host reaches it by the name. A member needs the same word before it removes any id but its
 own. A host whose disk is merely old or empty gets that word at once.
 
+**What the fix broke.** An independent tester (a model) showed that a host with an empty disk then never joined beside hosts of 0.4.0, which refuse the question.
+While a host of another release answers and no other can tell, a node believes its resolver as before.
+
 **Way not taken.** "The others answer, and reach nobody by the name" would be simpler. But a firewall or their DNS can cause that too, and
 the node would then stop a sound voter.
 
-**Tests.** Both of `tests/operating/test_replaced_hosts.py`.
+**Tests.** Those of `tests/operating/test_replaced_hosts.py`.
 
 **Cost.** A member with an old or empty disk rejoins only while its own coordinator and one other answer.
 

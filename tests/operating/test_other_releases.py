@@ -1,38 +1,8 @@
 """`health` and the metrics count a process that is refused for its release."""
 
-import contextlib
-import socket
-import socketserver
-import threading
-import zlib
-
 import pytest
+from older_release import older_release_at
 from open_bugs import open_bug, the_bug, within
-
-
-@contextlib.contextmanager
-def older_release_in_place_of(process, address):
-    """A server speaks first, and the last byte of its greeting is the protocol's version."""
-    with socket.create_connection(address) as connection:
-        greeting = connection.recv(4096)
-    payload = greeting[16:-1] + b"\1"
-    header = greeting[:8] + zlib.crc32(payload).to_bytes(4, "little")
-    process.kill()
-
-    class Server(socketserver.ThreadingTCPServer):
-        allow_reuse_address = daemon_threads = True
-
-        def finish_request(self, request, _):
-            request.sendall(header + zlib.crc32(header).to_bytes(4, "little") + payload)
-            request.recv(4096)
-
-    with Server(address, None) as server:
-        threading.Thread(target=server.serve_forever).start()
-        try:
-            yield
-        finally:
-            server.shutdown()
-
 
 UNHEARD = open_bug("such a worker hangs up unnamed, and no address of it is stored to ask at")
 
@@ -46,5 +16,5 @@ def test_a_process_of_another_release_is_counted(start_cluster, kind):
     process = one.coordinators[-1] if kind == "coordinator" else one.workers[-1]
     host, port = process.address.rsplit(":", 1)
     address = (host, int(port) + (kind == "coordinator"))
-    with older_release_in_place_of(process, address), the_bug():
+    with older_release_at(address, process.kill), the_bug():
         assert within(10 if kind == "worker" else 60, is_counted)

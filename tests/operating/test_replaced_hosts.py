@@ -1,5 +1,8 @@
 """A metadata host that comes back after it was replaced, and takes the name for its own."""
 
+import sys
+
+import older_release
 from networks import THREE_HOSTS, needs_root, run_isolated
 
 pytestmark = needs_root
@@ -43,3 +46,20 @@ def test_a_replaced_host_that_thaws_never_evicts_its_replacement(tmp_path):
         grep -c etcd_rejoining log2 || true
     """
     assert run_isolated(tmp_path, "", THREE_HOSTS + script) == b"0\n"
+
+
+def test_an_empty_disk_joins_beside_coordinators_of_another_release(tmp_path):
+    script = f"""
+        start 3; b=$!; start 4; c=$!; start 2; a=$!
+        healthy
+        kill -INT $a; wait $a; rm -r n2 log2
+        kill -STOP $b $c
+        for n in 3 4; do
+            pid=$(ss -Hltnp src 127.0.0.$n:7401 | grep -oP 'pid=\\K[0-9]+')
+            {sys.executable} {older_release.__file__} 127.0.0.$n 7401 $pid >older$n &
+            await serving older$n
+        done
+        start 2
+        await 'etcd_promoted' log2
+    """
+    run_isolated(tmp_path, "", THREE_HOSTS + script)

@@ -268,7 +268,8 @@ class EtcdMember {
   Task<> RequireOwnPlace(std::string listed_id) {
     if (settings_->local || std::to_string(ReadEtcdMemberId(folder_ / "data")) == listed_id)
       co_return;
-    if (co_await OthersReachThisNode(*host_, *settings_, secret_, true) == true) co_return;
+    const Reached reached = co_await WhomOthersReach(*host_, *settings_, secret_, true);
+    if (reached == Reached::kThisNode || reached == Reached::kUntold) co_return;
     throw Error(ErrorKind::kUnavailable,
                 "another disk has joined as {}, and keeps its place until the other coordinators "
                 "reach this machine by that name",

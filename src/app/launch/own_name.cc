@@ -19,10 +19,11 @@ namespace {
 using nlohmann::json;
 
 Task<> AskPeer(Host& host, std::string secret, std::string peer, std::string address,
-               std::set<uint64_t>& reached) {
+               std::set<uint64_t>& reached, bool& untold) {
   if (peer == address) co_return;
   Result<uint64_t> id = co_await Try(AskWhoAnswers(host, secret, peer, address));
   if (id.ok()) reached.insert(id.value());
+  untold |= !id.ok() && IsOtherRelease(id.error());
 }
 
 // Only a member of a quorum is believed. Any other may have an old list.
@@ -41,8 +42,8 @@ Task<> AskForMemberId(EtcdGateway& etcd, std::string peer, std::string base,
 }  // namespace
 
 // Addresses would tell nothing behind NAT, so the others say which process they reach by the name.
-Task<std::optional<bool>> OthersReachThisNode(Host& host, const Settings& settings,
-                                              std::string secret, bool coordinator_runs) {
+Task<Reached> WhomOthersReach(Host& host, const Settings& settings, std::string secret,
+                              bool coordinator_runs) {
   const std::string named = AddressAt(settings.coordinators.at(settings.named_host), kRpcPort);
   const std::string local = settings.ListenAddress(named);
   RpcServer server(host, secret, 0, [&host] { return host.UnixSeconds(); });
@@ -56,13 +57,16 @@ Task<std::optional<bool>> OthersReachThisNode(Host& host, const Settings& settin
   const uint64_t own = co_await AskWhoAnswers(host, secret, local);
   const std::vector<std::string>& all = settings.coordinators;
   std::set<uint64_t> reached;
+  bool untold = false;
   co_await ForEach(host, all.size(), all.size(), [&](size_t i) {
-    return AskPeer(host, secret, AddressAt(all[i], kRpcPort), named, reached);
+    return AskPeer(host, secret, AddressAt(all[i], kRpcPort), named, reached, untold);
   });
-  if (reached.contains(own)) co_return true;
+  if (reached.contains(own)) co_return Reached::kThisNode;
+  if (reached.empty() && untold) co_return Reached::kUntold;
   // This node's coordinator may have restarted meanwhile.
-  if (reached.empty() || co_await AskWhoAnswers(host, secret, local) != own) co_return std::nullopt;
-  co_return false;
+  if (reached.empty() || co_await AskWhoAnswers(host, secret, local) != own)
+    co_return Reached::kNobody;
+  co_return Reached::kAnother;
 }
 
 OwnName::OwnName(Host& host, const LaunchFolder& folder, NodeOptions options, Settings settings,
@@ -82,10 +86,11 @@ Task<std::optional<bool>> OwnName::LeadsHere(bool coordinator_runs) {
     overruled_ = false;
     co_return leads == NameLeads::kHere;
   }
-  Result<std::optional<bool>> seen =
-      co_await Try(OthersReachThisNode(*host_, settings_, secret_, coordinator_runs));
-  if (!seen.ok() || !seen.value()) co_return !overruled_ && !co_await AnotherDiskHasJoined();
-  overruled_ = !*seen.value();
+  Result<Reached> seen =
+      co_await Try(WhomOthersReach(*host_, settings_, secret_, coordinator_runs));
+  const Reached reached = seen.ok() ? seen.value() : Reached::kNobody;
+  if (reached == Reached::kNobody) co_return !overruled_ && !co_await AnotherDiskHasJoined();
+  if (reached != Reached::kUntold) overruled_ = reached == Reached::kAnother;
   co_return !overruled_;
 }
 

@@ -12,10 +12,16 @@
 
 namespace eshuf {
 
-// Whether the other metadata hosts reach this node by its name. No value if none of them reaches
-// any process by it. `coordinator_runs` is said of this node.
-Task<std::optional<bool>> OthersReachThisNode(Host& host, const Settings& settings,
-                                              std::string secret, bool coordinator_runs);
+enum class Reached : uint8_t {
+  kThisNode,
+  kAnother,
+  kNobody,
+  kUntold,  // Nobody, but a host of another release could not be asked, as during an upgrade.
+};
+
+// Whom the other metadata hosts reach by this node's name. `coordinator_runs` is said of this node.
+Task<Reached> WhomOthersReach(Host& host, const Settings& settings, std::string secret,
+                              bool coordinator_runs);
 
 class OwnName {
  public:

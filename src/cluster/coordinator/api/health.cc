@@ -11,6 +11,7 @@
 
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/quota.h"
+#include "cluster/coordinator/core/who_answers.h"
 #include "cluster/coordinator/fleet/paths.h"
 #include "cluster/coordinator/heal/report.h"
 #include "cluster/protocol/control.pb.h"
@@ -119,10 +120,7 @@ class Look {
     described = {{"address", address}, {"state", "down"}};
     if (!reply.ok()) {
       Problem("coordinator {} is down: {}", address, reply.error().what());
-      if (std::string_view(reply.error().what()).find("versions differ: ") !=
-          std::string_view::npos) {
-        ++versions_["another"];
-      }
+      if (IsOtherRelease(reply.error())) ++versions_["another"];
       co_return;
     }
     const pb::ProbeReply& probed = reply.value();

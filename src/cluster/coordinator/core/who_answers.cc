@@ -1,5 +1,6 @@
 #include "cluster/coordinator/core/who_answers.h"
 
+#include <string_view>
 #include <utility>
 
 #include "cluster/protocol/who_answers.pb.h"
@@ -45,6 +46,10 @@ Task<uint64_t> AskWhoAnswers(Host& host, std::string secret, std::string asked,
   const Duration patience = (address.empty() ? 1 : 2) * kPatienceForEachHop;
   const pb::Answerer answerer = co_await rpc.Ask<pb::Answerer>(peer, question, patience);
   co_return answerer.id();
+}
+
+bool IsOtherRelease(const Error& failure) {
+  return std::string_view(failure.what()).find("versions differ: ") != std::string_view::npos;
 }
 
 }  // namespace eshuf

@@ -17,4 +17,7 @@ Task<> ServeWhoAnswers(Host& host, RpcServer& server, std::string secret);
 Task<uint64_t> AskWhoAnswers(Host& host, std::string secret, std::string asked,
                              std::string address = "");
 
+// Whether a call has failed because its server speaks another protocol.
+bool IsOtherRelease(const Error& failure);
+
 }  // namespace eshuf
