@@ -11,3 +11,6 @@
 **Test.** `test_a_job_goes_on_while_one_token_that_submitted_it_is_valid`.
 
 **Cost.** One write for each further token.
+
+**What failed.** A tester (a model) found that a backup may know only the first token, so that a restore failed the job. Its commit now leaves
+[a mark](restore-fails-epoch-that-had-committed.md), which reaches the workers within 5 s.

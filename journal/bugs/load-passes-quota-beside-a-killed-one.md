@@ -11,3 +11,5 @@
 **Tests.** `test_no_load_passes_the_quota_beside_a_killed_one` and `test_a_later_load_that_fits_outlasts_an_earlier_one`.
 
 **Cost.** Such a killed load cannot be resumed.
+
+**What failed.** All loads of a part were at first ended if its largest did not fit. A tester (a model) found that (`test_a_load_that_fits_outlasts_a_killed_one_of_its_part`).

@@ -17,3 +17,6 @@ Charging the bound, which is the whole source, would refuse the ordinary validat
 **Test.** `test_a_job_that_outgrows_its_estimate_waits_for_room`.
 
 **Cost.** Such a job is shuffled twice. A team's mixture that exceeds its estimate reads the team's record at its commit, and under a quota also its usage.
+
+**What failed.** A tester (a model) found that a run with `keep_last` then waited for room that only its own commit would free. The epochs that a commit replaces now count as room
+(`test_a_commit_may_use_the_room_of_the_epoch_that_it_replaces`), so the team is above its quota until they are removed, usually within a second.

@@ -39,3 +39,4 @@ def test_a_backup_removes_the_drafts_of_killed_ones_only(start_cluster, tmp_path
                 each.communicate()
     assert (left, first.returncode, second.returncode) == ([False, True], 0, 0)
     assert list(tmp_path.iterdir()) == [path]
+    assert path.stat().st_mode & 0o777 == 0o600

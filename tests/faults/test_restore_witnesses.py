@@ -1,9 +1,11 @@
 """What was confirmed as ended stays ended, whichever machines a restore hears."""
 
+import hashlib
+
 import pytest
 from restoring import drained, lose_metadata, lose_metadata_while_off
 
-from harness import add_team, wait_until
+from harness import add_team, logged, wait_until
 
 
 def start(start_cluster, tmp_path, workers):
@@ -239,11 +241,9 @@ def test_most_machines_serve_a_restore_after_the_coordinators_disks(start_cluste
     cluster.run("backup", tmp_path / "backup")
     cluster.coordinators[0].wipe()
     lose_metadata_while_off(cluster, cluster.workers[:1])
-    with cluster.start("restore", tmp_path / "backup") as restore:
-        waits = any(b"only 2 of 3 do" in line for line in restore.stderr)
-        restore.kill()
+    result = cluster.attempt("restore", tmp_path / "backup")
     cluster.workers[0].resume()
-    assert not waits
+    assert result.returncode == 0, result.stderr
 
 
 def test_a_restore_brings_back_no_removed_team(start_cluster, tmp_path):
@@ -270,3 +270,26 @@ def test_a_namesake_inherits_no_dataset_that_a_restore_withholds(start_cluster, 
     lose_metadata(cluster)
     cluster.run("restore", tmp_path / "backup")
     assert heir.datasets() == []
+
+
+def test_rm_removes_all_its_jobs_while_it_waits_for_witnesses(start_cluster, tmp_path):
+    cluster, team, job = start(start_cluster, tmp_path, 1)
+    other = team.shuffle("text", 2)
+    kill(cluster.workers)
+    with team.start("rm", job, other) as rm:
+        wait_until(lambda: not team.json("jobs")["jobs"] or rm.poll(), "both are gone")
+        cluster.up()
+        rm.communicate()
+    assert rm.returncode == 0
+
+
+def test_an_expiry_that_must_wait_leaves_no_mark(start_cluster, tmp_path):
+    """With `--keep-last`, the epoch may be wanted again before the machines are back."""
+    cluster, team, _ = start(start_cluster, tmp_path, 1)
+    job = team.json("submit", "text", "--seed=2", "--expire-after=10s", "--wait")["job"]
+    cluster.workers[0].pause()
+    grow(cluster, 4)
+    wait_until(lambda: logged(cluster.folder, "could bring it back"), "the expiry waits")
+    backup = cluster.request("GET", "/v1/backup").body.decode()
+    assert f"catalog/job/a/{job}" in backup
+    assert hashlib.sha256(f"end-of:{job}".encode()).hexdigest() not in backup

@@ -1,6 +1,6 @@
-"""Open bugs of restores."""
+"""Open bugs of restores and of retention."""
 
-from open_bugs import open_bug, the_bug
+from open_bugs import open_bug, the_bug, within
 from restoring import lose_metadata_while_off
 
 from harness import add_team, wait_until
@@ -30,3 +30,16 @@ def test_a_restore_on_machines_that_were_cut_off_revives_no_token(start_cluster,
     cluster.workers[0].resume()
     with the_bug():
         assert status != 200
+
+
+@open_bug("no job that is still listed shows that the earlier epoch is of the same branch")
+def test_keep_last_removes_an_epoch_with_after_once_its_run_goes_on_without(cluster, name):
+    def epoch(number, *after):
+        flags = "--seed=1", "--repeat=0.5", "--keep-last=1"
+        return cluster.shuffle(name, *flags, "--epoch", number, *after)
+
+    cluster.run("dataset", "add", name, "-", input=b"".join(b"%d\n" % i for i in range(1000)))
+    resumed = epoch(1, "--after", epoch(0))
+    epoch(2)
+    with the_bug():
+        assert within(3, lambda: cluster.request("GET", f"/v1/jobs/{resumed}").status == 404)

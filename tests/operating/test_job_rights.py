@@ -3,7 +3,7 @@
 import pytest
 from restoring import lose_metadata_while_off
 
-from harness import Team, add_team
+from harness import Team, add_team, wait_until
 
 
 def start(start_cluster):
@@ -15,16 +15,23 @@ def start(start_cluster):
     return cluster, team
 
 
-def test_a_job_goes_on_while_one_token_that_submitted_it_is_valid(start_cluster):
+def test_a_job_goes_on_while_one_token_that_submitted_it_is_valid(start_cluster, tmp_path):
     cluster, first = start(start_cluster)
     second, third = (Team(cluster, "a", cluster.json("team", "token", "a")["token"]) for _ in "12")
     reader = Team(cluster, "a", cluster.json("team", "token", "a", "--read-only")["token"])
+    first.run("submit", "text", "--seed=1")
+    cluster.run("backup", tmp_path / "backup")
     [job] = {x.json("submit", "text", "--seed=1")["job"] for x in (first, second, third)}
     [ending] = {x.json("submit", "text", "--seed=2")["job"] for x in (first, second, reader)}
     for team in first, second:
         cluster.run("team", "revoke", "a", team.token)
     assert third.json("status", ending)["state"] == "failed"
+    marks = cluster.workers[0].marks()
     cluster.run("undrain", "worker-0")
+    third.run("wait", job)
+    wait_until(lambda: cluster.workers[0].marks() == marks + 2, "the worker knows of both")
+    lose_metadata_while_off(cluster, [])
+    cluster.run("restore", tmp_path / "backup")
     third.run("wait", job)
 
 

@@ -82,27 +82,53 @@ def test_a_later_load_that_fits_outlasts_an_earlier_one(start_cluster):
     assert load.returncode == 0, refusal
 
 
+def outcome(team, job):
+    def state():
+        status = team.json("status", job)
+        if "quota" in status.get("waiting_for", ""):
+            return "waits"
+        return "ended" in status and status["state"]
+
+    return wait_until(state, "it has been shuffled")
+
+
 def test_a_job_that_outgrows_its_estimate_waits_for_room(start_cluster):
     _, team = start(start_cluster, "160kB")
     records = b"the same.\n" * 10_000
     team.run("dataset", "add", "a", "-", input=records)
 
-    def outcome(*side):
-        job = team.json("submit", "a", "--holdout=0.5", "--holdout-by=content", *side)["job"]
-
-        def state():
-            status = team.json("status", job)
-            if "quota" in status.get("waiting_for", ""):
-                return "waits"
-            return "ended" in status and status["state"]
-
-        return wait_until(state, "it has been shuffled"), job
-
     for side in [], ["--only-holdout"]:
-        state, job = outcome(*side)
+        job = team.json("submit", "a", "--holdout=0.5", "--holdout-by=content", *side)["job"]
+        state = outcome(team, job)
         assert stored_bytes(team) <= 160_000
         if state == "waits":
             break
     team.cluster.run("team", "set", "a", "--max-stored=200kB")
     team.run("wait", job)
     assert team.run("cat", job) == records
+
+
+def test_a_commit_may_use_the_room_of_the_epoch_that_it_replaces(start_cluster):
+    cluster, team = start(start_cluster, "260kB")
+    team.run("dataset", "add", "a", "-", input=b"the same.\n" * 10_000)
+    request = ["a/a", "--seed=1", "--holdout=0.5", "--holdout-by=content", "--keep-last=1"]
+    if cluster.json("submit", *request, "--wait")["bytes"] == 0:
+        request.append("--only-holdout")
+    team.run("submit", *request, "--wait")
+    job = team.json("submit", *request, "--epoch=1")["job"]
+    assert outcome(team, job) == "committed"
+    wait_until(lambda: stored_bytes(team) == 200_000, "the first epoch is removed")
+
+
+def test_a_load_that_fits_outlasts_a_killed_one_of_its_part(start_cluster):
+    _, team = start(start_cluster, "90MB")
+    with team.start(*ADD, "--part=1/2", stdin=subprocess.PIPE) as load:
+        send(load, megabytes(30))
+        wait_until(lambda: stored_bytes(team) > 0, "the load counts")
+        with team.start(*ADD, "--part=1/2", stdin=subprocess.PIPE) as killed:
+            send(killed, megabytes(88))
+            wait_until(lambda: stored_bytes(team) > 35e6, "the other counts")
+            killed.kill()
+        team.run(*ADD, "--part=0/2", input=megabytes(55))
+        refusal = load.communicate()[1]
+    assert load.returncode == 0, refusal

@@ -400,6 +400,12 @@ def test_a_load_that_reports_too_little_is_stopped_at_the_quota(
     team = Team(cluster, "a", cluster.json("team", "add", "a", "--max-stored", quota)["token"])
     renewals = []
 
+    def records():
+        compressible = quota == "1MB"
+        return (
+            os.urandom(50_000).hex().encode() if compressible else b"x" * 1000 + os.urandom(499_000)
+        )
+
     def on_answer(path, status):
         if path == "/v1/uploads" and (status == 429 or block_bytes(cluster) > held):
             renewals.append(status)
@@ -410,7 +416,7 @@ def test_a_load_that_reports_too_little_is_stopped_at_the_quota(
     ):
         with contextlib.suppress(BrokenPipeError):
             while block_bytes(cluster) <= held:
-                os.write(load.stdin.fileno(), b"x" * 1000 + os.urandom(499_000))
+                os.write(load.stdin.fileno(), records())
                 time.sleep(0.02)
         wait_until(lambda: 429 in renewals or len(renewals) >= 3, "the load has been judged")
         load.kill()

@@ -56,9 +56,9 @@ BackupWriter::BackupWriter(const std::filesystem::path& path)
       draft_path_(path.parent_path() / fmt::format(".{}.{}.draft", name_, getpid())) {
   RemoveDeadDrafts(path);
   do {  // Another backup may take it for dead until it is locked.
-    flock(lock_.emplace(draft_path_, O_WRONLY | O_CREAT).get(), LOCK_EX);
+    draft_ = folder_->Create(draft_path_.filename());
+    flock(lock_.emplace(draft_path_, O_WRONLY).get(), LOCK_EX);
   } while (lock_->Status().st_nlink == 0);
-  draft_ = folder_->Create(draft_path_.filename());
 }
 
 void BackupWriter::RemoveDraft() const {

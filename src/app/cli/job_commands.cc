@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "app/cli/api_command.h"
+#include "app/cli/ask_together.h"
 #include "app/cli/commands.h"
 #include "app/cli/mix_files.h"
 #include "app/cli/mix_options.h"
@@ -149,17 +150,20 @@ Task<Json> Cancel(ApiClient& api, const Arguments& arguments) {
 }
 
 // A job that cannot be removed does not keep the others.
+Task<> RemoveOne(ApiClient& api, std::string job, Json& result) {
+  Result<Json> answer = co_await Try(api.Delete(PathOf(job)));
+  if (answer.ok() || answer.Is(ErrorKind::kUnavailable)) {
+    result = answer.value();
+  } else {
+    result = {{"job", job}, {"removed", false}, {"error", answer.error().what()}};
+  }
+}
+
 Task<Json> Remove(ApiClient& api, const Arguments& arguments) {
   if (arguments.jobs.size() == 1) co_return co_await api.Delete(PathOf(arguments.jobs[0]));
-  Json answers = Json::array();
-  for (const std::string& job : arguments.jobs) {
-    Result<Json> answer = co_await Try(api.Delete(PathOf(job)));
-    if (answer.ok() || answer.Is(ErrorKind::kUnavailable)) {
-      answers.push_back(answer.value());
-    } else {
-      answers.push_back({{"job", job}, {"removed", false}, {"error", answer.error().what()}});
-    }
-  }
+  std::vector<Json> answers(arguments.jobs.size());
+  co_await AskTogether(api.host(), answers.size(),
+                       [&](size_t i) { return RemoveOne(api, arguments.jobs[i], answers[i]); });
   co_return Json{{"jobs", answers}};
 }
 

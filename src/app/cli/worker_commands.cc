@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "app/cli/api_command.h"
+#include "app/cli/ask_together.h"
 #include "app/cli/option_checks.h"
 #include "app/cli/table.h"
 #include "runtime/base/bytes.h"
@@ -20,8 +21,6 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr size_t kRequestsAtOnce = 16;
-constexpr Duration kTurnMax = 100ms;
 constexpr uint64_t kMaintenanceSecondsMax = 30 * 86'400UL;  // As the API has it.
 
 struct Arguments {
@@ -75,9 +74,8 @@ Task<std::vector<std::string>> Chosen(ApiClient& api, const Arguments& arguments
   co_return std::vector(names.begin(), names.end());
 }
 
-Task<> AskOne(ApiClient& api, HttpRequest request, Json& answer, Signal& answered) {
+Task<> AskOne(ApiClient& api, HttpRequest request, Json& answer) {
   Result<Json> result = co_await Try(api.SendForJson(std::move(request)));
-  answered.NotifyAll();
   if (!result.Is(ErrorKind::kNotFound)) answer = std::move(result.value());
 }
 
@@ -87,16 +85,11 @@ Task<std::vector<Json>> AskForEach(ApiClient& api, const Arguments& arguments,
                                    HttpRequest request) {
   const std::vector<std::string> names = co_await Chosen(api, arguments);
   std::vector<Json> answers(names.size());
-  Signal answered;
-  TaskGroup asking(api.host());
-  for (size_t index = 0; index < names.size(); ++index) {
-    // The drains of dead workers may be confirmed only together, so none waits long for another.
-    if (asking.running() >= kRequestsAtOnce) co_await WaitAtMost(api.host(), answered, kTurnMax);
+  co_await AskTogether(api.host(), names.size(), [&](size_t index) {
     HttpRequest one = request;
     one.path = "/v1/workers/" + PercentEncode(names[index]) + request.path;
-    asking.Spawn(AskOne(api, std::move(one), answers[index], answered));
-  }
-  co_await asking.Join();
+    return AskOne(api, std::move(one), answers[index]);
+  });
   std::vector<std::string> unknown;
   for (size_t index = 0; index < names.size(); ++index) {
     if (answers[index].is_null()) unknown.push_back(names[index]);

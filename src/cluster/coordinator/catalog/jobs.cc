@@ -322,6 +322,18 @@ Task<bool> Jobs::Remove(StoredJob job, Actor by, std::string why) {
   co_return (co_await meta_->Commit(std::move(transaction))).has_value();
 }
 
+Task<uint64_t> Jobs::BytesFreedBy(Record job) {
+  if (job.keep_last() == 0) co_return 0;
+  std::vector<StoredJob> series(1, StoredJob{job});
+  for (const MetaEntry& entry : (co_await meta_->List(SeriesPrefix(job), 0)).entries) {
+    std::optional<StoredJob> other = co_await Get(job.team(), JobId(StoredId(entry.key)));
+    if (other && other->record.state() == Record::COMMITTED) series.push_back(*std::move(other));
+  }
+  uint64_t bytes = 0;
+  for (const StoredJob& one : series) bytes += IsSucceeded(one.record, series) ? one->bytes() : 0;
+  co_return bytes;
+}
+
 Task<> Jobs::TrimSeries(std::string prefix, std::function<Task<>(JobId)> announce) {
   std::vector<StoredJob> committed;
   for (const MetaEntry& entry : (co_await meta_->List(prefix, 0)).entries) {

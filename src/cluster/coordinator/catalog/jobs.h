@@ -94,6 +94,9 @@ class Jobs {
   // In any state. False if the record has changed since. Records an answer, as Create does.
   Task<bool> Remove(StoredJob job, Actor by = {}, std::string why = {});
 
+  // Of the epochs that keep_last removes once this job has committed.
+  Task<uint64_t> BytesFreedBy(pb::JobRecord job);
+
   // Removes the epochs that keep_last has made too old, among those whose keys are under `prefix`,
   // which is "catalog/series/HASH/". Moves the keys that an earlier release put elsewhere.
   // `announce` is awaited before each removal.

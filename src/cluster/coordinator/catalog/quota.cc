@@ -235,14 +235,15 @@ void EndLoadsWithoutRoom(Allowance& allowance, OwnerId upload, const std::set<ui
   for (const uint32_t part : recorded) allowance.spare_bytes += allowance.counted[part];
   for (const std::vector<ListedLoad>& part : allowance.later) {
     if (part.front().load.upload == upload && recorded.contains(part.front().load.part)) continue;
-    if (BytesOfPart(part) <= allowance.spare_bytes) {
-      allowance.spare_bytes -= BytesOfPart(part);
-      continue;
-    }
+    uint64_t fitting_bytes = 0;
     for (const ListedLoad& one : part) {
-      if (allowance.guard.deletes.size() == kLoadsEndedMax) return;
-      allowance.guard.deletes.push_back(one.fence.key);
+      if (one.bytes_sent <= allowance.spare_bytes) {
+        fitting_bytes = std::max(fitting_bytes, one.bytes_sent);
+      } else if (allowance.guard.deletes.size() < kLoadsEndedMax) {
+        allowance.guard.deletes.push_back(one.fence.key);
+      }
     }
+    allowance.spare_bytes -= fitting_bytes;
   }
 }
 

@@ -121,7 +121,7 @@ class Janitor {
   Task<> RemoveJob(JobId id) {
     const std::optional<StoredJob> job = co_await catalog_->jobs.Get(id);
     if (!job) co_return;
-    if (!IsAborted(job->record)) co_await TellOfRemoval(*coordinator_, id);
+    if (!IsAborted(job->record)) co_await AnnounceRemoval(*coordinator_, id);
     co_await catalog_->jobs.Remove(*job, Actor(), "expired");
   }
 
@@ -132,7 +132,7 @@ class Janitor {
     for (const MetaEntry& entry : changed.entries) {
       series.insert(entry.key.substr(0, entry.key.rfind('/') + 1));
     }
-    const auto announce = std::bind_front(TellOfRemoval, std::ref(*coordinator_));
+    const auto announce = std::bind_front(AnnounceRemoval, std::ref(*coordinator_));
     for (const std::string& prefix : series) co_await catalog_->jobs.TrimSeries(prefix, announce);
     trimmed_to_ = changed.revision;
   }

@@ -166,6 +166,17 @@ Task<> TellOfRemoval(CoordinatorContext& coordinator, JobId job) {
   }
 }
 
+Task<> AnnounceRemoval(CoordinatorContext& coordinator, JobId job) {
+  MetaStore& meta = coordinator.catalog.meta;
+  co_await RequireNoRestore(meta);
+  if (co_await MayHaveBackup(meta)) {
+    std::set<WorkerId> live;
+    for (const Contact& one : co_await LiveWorkers(coordinator.fleet.roster)) live.insert(one.id);
+    co_await RequireWitnesses(coordinator, std::move(live), Ending::kRemoval);
+  }
+  (void)co_await Try(TellOfRemoval(coordinator, job));
+}
+
 Task<bool> RemoveRevivedJobs(CoordinatorContext& coordinator, const FormerCluster& former) {
   Catalog& catalog = coordinator.catalog;
   if (former.machines == 0 && (co_await catalog.meta.Glimpse(keys::Of(keys::kJobTeams))).count == 0)

@@ -13,9 +13,12 @@
 
 namespace eshuf {
 
-// Records the job's end as ConfirmRemovals does. An epoch that is removed unasked has no
-// caller who could wait for this, so there it comes before the removal.
+// Records the job's end as ConfirmRemovals does.
 Task<> TellOfRemoval(CoordinatorContext& coordinator, JobId job);
+
+// The same before an epoch is removed unasked, where no caller could wait. If too few machines are
+// live, it throws before it tells any. Otherwise the removal must follow, since some may know.
+Task<> AnnounceRemoval(CoordinatorContext& coordinator, JobId job);
 
 // For a restore that has put back all its entries. False if it has removed hundreds, and must be
 // called again for the rest. Throws as HearWitnesses does.

@@ -300,11 +300,13 @@ class JobDriver {
   // For what the epoch has beyond its estimate. Without room it throws, and the job stands aside.
   Task<MetaTransaction> ChargeExcess(uint64_t bytes) {
     if (bytes <= job_.bytes() || job_.team() == kAdminTeam) co_return MetaTransaction();
+    const uint64_t paid = job_.bytes() + co_await coordinator_->catalog.jobs.BytesFreedBy(job_);
+    if (bytes <= paid) co_return MetaTransaction();
     pb::AwaitedInput awaited;
     pb::AwaitedInput::Quota& need = *awaited.mutable_quota();
     need.set_team(job_.team());
     need.set_job(job_.id());
-    need.set_more_bytes(bytes - job_.bytes());
+    need.set_more_bytes(bytes - paid);
     Result<MetaTransaction> guard = co_await Try(RequireQuota(coordinator_->catalog, need));
     if (guard.Is(ErrorKind::kExhausted)) {
       awaited.set_what(fmt::format("room for more than its estimate: {}", guard.error().what()));
@@ -321,6 +323,10 @@ class JobDriver {
       const auto rights = co_await RequireRights(catalog.meta, job_);
       guard = co_await ChargeExcess(changed->bytes());
       guard.conditions.insert(guard.conditions.end(), rights.begin(), rights.end());
+      // A backup may know only its first token.
+      if (!changed->later_submitters().empty()) {
+        guard.puts.push_back(Revocation(HashOfCommit(JobId(job_.id()))));
+      }
     }
     co_return co_await catalog.jobs.Update(std::move(changed), std::move(guard));
   }
