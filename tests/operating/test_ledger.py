@@ -45,9 +45,10 @@ def test_an_unfinished_load_counts_against_jobs_and_only_once(start_cluster):
 
 def test_a_part_that_fits_is_taken_beside_the_leftovers_of_another(start_cluster):
     cluster, team = start(start_cluster, "1GB")
-    with team.start(*ADD, "--part=0/2", stdin=subprocess.PIPE) as small:
+    team.run(*ADD, "--part=0/3", input=b"one\n")
+    with team.start(*ADD, "--part=1/3", stdin=subprocess.PIPE) as small:
         send(small, megabytes(2))
-        with team.start(*ADD, "--part=1/2", stdin=subprocess.PIPE) as large:
+        with team.start(*ADD, "--part=2/3", stdin=subprocess.PIPE) as large:
             send(large, megabytes(100))
             large.kill()
         cluster.run("team", "set", "a", "--max-stored=10MB")

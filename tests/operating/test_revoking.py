@@ -539,12 +539,15 @@ def test_a_restore_counts_the_machines_that_the_backup_had(start_cluster, tmp_pa
 def test_a_list_of_revocations_may_outgrow_a_workers_memory(start_cluster, tmp_path):
     cluster = start_cluster(workers=1, memory="32MB", coordinators=1)
     team = add_team(cluster, "team")
-    for turn in range(8):
+
+    def is_confirmed(turn):
         change = {"roots": [f"/{turn}/{number}" for number in range(4000)]}
-        wait_until(  # A slow disk makes the answer 503, and clients then repeat the request.
-            lambda change=change: cluster.request("PATCH", "/v1/teams/team", change).status == 200,
-            "the withdrawal is confirmed",
-        )
+        status = cluster.request("PATCH", "/v1/teams/team", change).status
+        assert status in (200, 503)  # A slow disk makes it 503, and clients then repeat it.
+        return status == 200
+
+    for turn in range(8):
+        wait_until(lambda turn=turn: is_confirmed(turn), "the withdrawal is confirmed")
     cluster.run("team", "set", "team", "--no-roots")
     cluster.run("backup", tmp_path / "backup.json")
     cluster.run("team", "revoke", "team", team.token)
