@@ -122,14 +122,14 @@ def test_a_commit_may_use_the_room_of_the_epoch_that_it_replaces(start_cluster):
 
 
 def test_a_load_that_fits_outlasts_a_killed_one_of_its_part(start_cluster):
-    _, team = start(start_cluster, "90MB")
+    _, team = start(start_cluster, "160MB")
     with team.start(*ADD, "--part=1/2", stdin=subprocess.PIPE) as load:
         send(load, megabytes(30))
         wait_until(lambda: stored_bytes(team) > 0, "the load counts")
         with team.start(*ADD, "--part=1/2", stdin=subprocess.PIPE) as killed:
-            send(killed, megabytes(88))
-            wait_until(lambda: stored_bytes(team) > 35e6, "the other counts")
+            send(killed, megabytes(150))
+            wait_until(lambda: stored_bytes(team) > 105e6, "the other counts")
             killed.kill()
-        team.run(*ADD, "--part=0/2", input=megabytes(55))
+        team.run(*ADD, "--part=0/2", input=megabytes(60))
         refusal = load.communicate()[1]
     assert load.returncode == 0, refusal

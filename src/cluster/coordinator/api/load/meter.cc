@@ -57,7 +57,11 @@ Task<uint64_t> UploadMeter::BytesToCharge(Load load, uint32_t parts, uint64_t re
   }
   const Gain& gain = readings_[upload].loads[key];
   const uint64_t gained = gain.last - gain.first.value_or(0);
-  co_return gained / kSlackFactor > reported ? gained : reported;
+  if (gained / kSlackFactor <= reported) co_return reported;
+  // Some of the gain may be that of another load of the part.
+  const auto is_of_part = [&](const auto& one) { return one.first.first == load.part; };
+  const bool is_alone = std::ranges::count_if(readings_[upload].loads, is_of_part) == 1;
+  co_return is_alone ? gained : gained / kSlackFactor;
 }
 
 Task<> UploadMeter::Count(OwnerId upload, uint32_t parts) {
