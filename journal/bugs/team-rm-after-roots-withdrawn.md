@@ -2,10 +2,9 @@
 
 **Found by** an independent tester (a model), by reading.
 
-**How it showed.** The team could be removed, and then no root could be given back to rebuild those epochs.
+**How it showed.** The team can be removed without a word about those epochs.
 
 **Cause.** The check was skipped for a team without roots.
 
-**Fix.** It is always made.
-
-**Test.** `test_a_team_stays_while_the_epochs_of_others_rest_on_its_roots`.
+**What was tried.** Always making the check was taken back. The withdrawal has already ended those epochs' rebuilds, on purpose, and it is the only way to remove such a team without removing
+other teams' epochs. By reading, adding the team again with its root brings the rebuilds back.

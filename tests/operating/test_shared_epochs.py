@@ -110,8 +110,6 @@ def test_a_team_stays_while_the_epochs_of_others_rest_on_its_roots(cluster, name
     job = other.shuffle(f"{owner.name}/web")
     owner.run("dataset", "rm", "web")
     assert job in cluster.fail("team", "rm", owner.name)
-    cluster.run("team", "set", owner.name, "--no-roots")
-    assert job in cluster.fail("team", "rm", owner.name)
     other.run("rm", job)
     cluster.run("team", "rm", owner.name)
 

@@ -37,8 +37,9 @@ Task<bool> HasData(MetaStore& meta, const std::string& team) {
   co_return false;
 }
 
-// Their epochs are rebuilt from its files, which only this team's roots open, or can open again.
+// Their epochs are rebuilt from its files, which only this team's roots open.
 Task<> RequireNoFilesInUse(MetaStore& meta, const pb::TeamRecord& team) {
+  if (team.roots().empty()) co_return;
   for (const auto& one : co_await ListRecords<pb::DatasetRecord>(meta, keys::Of(keys::kDatasets))) {
     const pb::DatasetContents& contents = one->contents();
     if (one->team() != team.name() || !(contents.cached() || contents.in_place())) continue;
