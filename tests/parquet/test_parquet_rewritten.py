@@ -82,6 +82,14 @@ def test_a_list_view_becomes_a_list_as_in_earlier_releases(shuffle, tmp_path, vi
     assert pq.read_table(shard) == pa.table({"x": pa.array([[1]], pa.list_(pa.int32()))})
 
 
+@open_bug("keeping it would change the header that an unchanged file gives")
+def test_a_list_view_keeps_its_type(shuffle, tmp_path):
+    source = write(tmp_path / "a.parquet", {"x": pa.array([[1]], pa.list_view(pa.int32()))})
+    (shard,) = shuffle(source)
+    with the_bug():
+        assert pq.read_schema(shard).types == pq.read_schema(source).types
+
+
 def test_a_recipe_refuses_categories_in_another_order(cluster, name, tmp_path):
     def save(codes, texts):
         labels = pa.DictionaryArray.from_arrays(codes, texts, ordered=True)
