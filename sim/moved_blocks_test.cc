@@ -7,10 +7,12 @@
 #include <string>
 #include <vector>
 
+#include "cluster/client/load/upload.h"
 #include "sim/beds.h"
 #include "sim/departures.h"
 #include "sim/operations.h"
 #include "sim/script.h"
+#include "sim/source_files.h"
 
 namespace eshuf::sim {
 namespace {
@@ -60,6 +62,20 @@ TEST(MovedBlocks, AJobWaitsForHoldersThatGotThemAfterItBegan) {
   plan.hardware->link_bytes_per_second = 100'000;
   plan.copies = 1;
   EXPECT_EQ(Play(1, plan, RebootTheNewHolders).violation, "");
+}
+
+Task<> HangAHolderOfACache(Cluster& cluster, ApiClient& api) {
+  const Records records({.records = 30'000, .record_bytes_max = 200});
+  const SourceFiles source(records, 1, 1);
+  const Inputs inputs = ListInputs(source.parts().front(), "lines");
+  AddOptions options{.dataset = "data", .cache = true};
+  co_await AddFiles(api, std::move(options), inputs, /*in_place=*/false);
+  ++WorkerOn(cluster, HolderOfFirstBlock(cluster)).disk.hangs;
+  co_await Within(api.host(), 120s, "the job", TimeJob(api, "data", "1"));
+}
+
+TEST(MovedBlocks, AJobGoesRoundAnOnlyHolderWhoseDiskHangs) {
+  EXPECT_EQ(Play(1, {.machines = 5}, HangAHolderOfACache).violation, "");
 }
 
 Task<> RebootDrainingHoldersAndCoordinators(Cluster& cluster, ApiClient& api) {

@@ -212,7 +212,12 @@ std::set<SlotRange> RunPlanner::FindStranded() {
   });
   std::set<SlotRange> stranded;
   for (const PlannedRun& run : table_.runs()) {
-    if (!incarnations_.contains(run.worker) || ShouldMove(run)) stranded.insert(run.slots);
+    if (!incarnations_.contains(run.worker) || ShouldMove(run)) {
+      stranded.insert(run.slots);
+    } else if (fleet_.roster.Find(run.worker)->stuck()) {
+      supply_->Recheck(run.slots);  // It can move once healing or the source has given it a holder.
+      gaps_to_fill_ = true;         // That begins the search.
+    }
   }
   return stranded;
 }
