@@ -1,7 +1,9 @@
 // A job waits for its blocks, whatever has become of their holders or its coordinator meanwhile.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <functional>
 #include <nlohmann/json.hpp>
 #include <set>
 #include <string>
@@ -64,18 +66,38 @@ TEST(MovedBlocks, AJobWaitsForHoldersThatGotThemAfterItBegan) {
   EXPECT_EQ(Play(1, plan, RebootTheNewHolders).violation, "");
 }
 
-Task<> HangAHolderOfACache(Cluster& cluster, ApiClient& api) {
+using Strike = void (*)(Cluster&, Server&);
+
+Task<> StrikeAHolderOfACache(Strike strike, Cluster& cluster, ApiClient& api) {
+  constexpr uint32_t kParts = 20;
   const Records records({.records = 30'000, .record_bytes_max = 200});
-  const SourceFiles source(records, 1, 1);
-  const Inputs inputs = ListInputs(source.parts().front(), "lines");
-  AddOptions options{.dataset = "data", .cache = true};
-  co_await AddFiles(api, std::move(options), inputs, /*in_place=*/false);
-  ++WorkerOn(cluster, HolderOfFirstBlock(cluster)).disk.hangs;
+  const SourceFiles source(records, kParts, 1);
+  for (uint32_t part = 0; part < kParts; ++part) {
+    const Inputs inputs = ListInputs(source.parts()[part], "lines");
+    AddOptions options{.dataset = "data", .part = part, .parts = kParts, .cache = true};
+    co_await AddFiles(api, std::move(options), inputs, /*in_place=*/false);
+  }
+  strike(cluster, WorkerOn(cluster, HolderOfFirstBlock(cluster)));
   co_await Within(api.host(), 120s, "the job", TimeJob(api, "data", "1"));
 }
 
 TEST(MovedBlocks, AJobGoesRoundAnOnlyHolderWhoseDiskHangs) {
-  EXPECT_EQ(Play(1, {.machines = 5}, HangAHolderOfACache).violation, "");
+  const Strike hang = [](Cluster& /*cluster*/, Server& holder) { ++holder.disk.hangs; };
+  EXPECT_EQ(Play(1, {.machines = 5}, std::bind_front(StrikeAHolderOfACache, hang)).violation, "");
+}
+
+// Expected to fail, see journal/bugs/slow-way-round-a-feud.md.
+TEST(OpenBug, AJobGoesRoundAnOnlyHolderWhoseLinksAreBroken) {
+  const Strike cut = [](Cluster& cluster, Server& holder) {
+    for (Server* other : cluster.Workers()) {
+      if (other == &holder) continue;
+      holder.process.network().Cut(other->process.network());
+      other->process.network().Cut(holder.process.network());
+    }
+  };
+  const std::string violation =
+      Play(1, {.machines = 5}, std::bind_front(StrikeAHolderOfACache, cut)).violation;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "the job: no answer");
 }
 
 Task<> RebootDrainingHoldersAndCoordinators(Cluster& cluster, ApiClient& api) {

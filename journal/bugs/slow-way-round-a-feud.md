@@ -14,3 +14,6 @@ worker that is in most of them, until no pair is left. It tries that worker agai
 **Tests.** `Waves.LaterJobsGetRoundAFeudAsSoonAsTheFirst`, whose worst job went from 16 s to 5.1, and `BrokenLinks.*`.
 
 **Cost.** A link that breaks for a few seconds keeps one of its ends from new work for half a minute. Each job learns for itself, which takes it about 3 s.
+
+**Still open.** An independent tester (a model) showed that this does not help if that worker is the only holder of a cache's blocks. It answers the coordinator, so nobody reads them from the source, and the job
+does not end. `OpenBug.AJobGoesRoundAnOnlyHolderWhoseLinksAreBroken` is expected to fail.
