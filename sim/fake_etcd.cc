@@ -67,6 +67,20 @@ Task<std::optional<int64_t>> FakeEtcdClient::Commit(MetaTransaction transaction)
 }
 
 // All pages of one listing, or one key.
+namespace {
+
+MetaListing ListingOf(const auto& entries, const std::string& key, const KeyRange& range) {
+  MetaListing listing;
+  for (const MetaEntry& entry : entries) {
+    if (range.end.empty() ? entry.key != key : !entry.key.starts_with(key)) continue;
+    if (!range.end.empty()) ++listing.count;
+    if (entry.revision > range.changed_after) listing.entries.push_back(entry);
+  }
+  return listing;
+}
+
+}  // namespace
+
 struct FakeEtcdClient::Reading {
   std::string key;  // Or prefix.
   size_t entries_max = SIZE_MAX;
@@ -78,13 +92,9 @@ Task<MetaPage> FakeEtcdClient::Answer(Reading& reading, const KeyRange& range, s
   const std::string& key = reading.key;
   MetaListing now;
   if (member == kDeposed && etcd_->deposed) {
+    now = ListingOf(etcd_->deposed->entries, key, range);
     now.revision = etcd_->deposed->revision;
     if (now.revision < etcd_->store.revision()) etcd_->world->Count("hit_stale_read");
-    for (const MetaEntry& entry : etcd_->deposed->entries) {
-      if (range.end.empty() ? entry.key != key : !entry.key.starts_with(key)) continue;
-      if (!range.end.empty()) ++now.count;
-      if (entry.revision > range.changed_after) now.entries.push_back(entry);
-    }
   } else if (!range.end.empty()) {
     now = etcd_->store.ListSome(key, range.changed_after, reading.entries_max);
   } else {

@@ -8,4 +8,5 @@
 
 **Fix.** A load takes them for padding only if they end on a block of 512 bytes and are shorter than tar's record. Reading again stays lenient.
 
-**Test.** `test_zeros_in_the_place_of_a_gzip_member_are_refused`.
+**Test.** `test_zeros_in_the_place_of_a_gzip_member_are_refused`. An older test took 99 zeros at the end for padding, which is just what a lost append of one record leaves.
+It now pads as tar does, and demands the refusal of the 99.

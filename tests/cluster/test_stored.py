@@ -54,6 +54,7 @@ def test_a_stored_cluster_opens_whole(stored, tmp_path):
     identities = [path.read_bytes() for path in stored.folder.glob("worker-*/identity")]
     assert [struct.unpack("<8xI4x", identity) for identity in identities] == [(6,)] * 3
     assert len(list(stored.folder.glob("worker-*/version-6"))) == 3
+    assert json.loads((stored.folder / "settings.json").read_text())["version"] == 2
 
 
 @every_version
@@ -370,7 +371,7 @@ def test_a_later_versions_settings_are_refused(written):
     written.down()
     path = written.folder / "settings.json"
     settings = path.read_text()
-    path.write_text(json.dumps(json.loads(settings) | {"version": 2}))
+    path.write_text(json.dumps(json.loads(settings) | {"version": 3}))
     assert "another version of eshuf" in written.fail("cluster", "up", "--dir", written.folder)
     path.write_text(settings)
 

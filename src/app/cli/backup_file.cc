@@ -55,10 +55,15 @@ BackupWriter::BackupWriter(const std::filesystem::path& path)
       name_(path.filename()),
       draft_path_(path.parent_path() / fmt::format(".{}.{}.draft", name_, getpid())) {
   RemoveDeadDrafts(path);
-  do {  // Another backup may take it for dead until it is locked.
+  // Another backup may take it for dead until it is locked.
+  while (!lock_ || lock_->Status().st_nlink == 0) {
     draft_ = folder_->Create(draft_path_.filename());
-    flock(lock_.emplace(draft_path_, O_WRONLY).get(), LOCK_EX);
-  } while (lock_->Status().st_nlink == 0);
+    try {
+      flock(lock_.emplace(draft_path_, O_WRONLY).get(), LOCK_EX);
+    } catch (const Error& error) {
+      if (error.kind() != ErrorKind::kNotFound) throw;
+    }
+  }
 }
 
 void BackupWriter::RemoveDraft() const {

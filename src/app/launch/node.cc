@@ -102,6 +102,7 @@ void Remember(const LaunchFolder& folder, const Settings& settings, const std::s
   // Nothing is written on an ordinary restart, so that a node starts on a full disk.
   if (!stored || folder.ReadSecret() != secret) folder.WriteSecret(secret);
   if (settings != stored) folder.WriteSettings(settings);
+  folder.RaiseSettings();
 }
 
 // Until this metadata host's name is known to lead to another machine, while the node's processes

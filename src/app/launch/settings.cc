@@ -23,7 +23,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, coordinators, etcd, local, named_ho
 
 namespace {
 
-constexpr int kSettingsVersion = 1;
+// Version 2 has the same fields. It keeps the etcd and the coordinator of 0.4.0 off the folder.
+constexpr int kSettingsVersion = 2;
 constexpr std::string_view kSettingsFile = "settings.json";
 constexpr const char* kFirstNamePrefix = "first_name_prefix";
 constexpr const char* kMachineIsGiven = "machine_is_given";
@@ -94,7 +95,7 @@ std::optional<Settings> LaunchFolder::FindSettings() const {
   if (!fs::exists(file)) return std::nullopt;
   try {
     const auto stored = nlohmann::json::parse(ReadSmallFile(file));
-    if (stored.at("version") != kSettingsVersion) {
+    if (stored.at("version") != 1 && stored.at("version") != kSettingsVersion) {
       throw Error(ErrorKind::kInvalid, "{} was written by another version of eshuf", file.string());
     }
     auto settings = stored.get<Settings>();
@@ -118,6 +119,16 @@ std::optional<std::string> LaunchFolder::FirstNamePrefix() const {
   if (!settings) return std::nullopt;
   return nlohmann::json::parse(ReadSmallFile(path_ / kSettingsFile))
       .value(kFirstNamePrefix, settings->name_prefix);
+}
+
+void LaunchFolder::RaiseSettings() const {
+  if (nlohmann::json::parse(ReadSmallFile(path_ / kSettingsFile)).at("version") == kSettingsVersion)
+    return;
+  try {
+    WriteSettings(ReadSettings());
+  } catch (const Error&) {
+    return;  // A full disk must still serve, and the next start tries again.
+  }
 }
 
 void LaunchFolder::WriteSettings(const Settings& settings) const {

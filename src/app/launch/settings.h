@@ -74,6 +74,8 @@ class LaunchFolder {
   [[nodiscard]] std::optional<Settings> FindSettings() const;
   [[nodiscard]] Settings ReadSettings() const;  // Throws kNotFound.
   void WriteSettings(const Settings& settings) const;
+  // Gives stored settings this release's version, unless the disk takes no writes.
+  void RaiseSettings() const;
 
   // As release 0.2.0 left it, or else as it was when the folder was made.
   [[nodiscard]] std::optional<std::string> FirstNamePrefix() const;

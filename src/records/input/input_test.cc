@@ -337,8 +337,10 @@ TEST(Input, GzipMembersMayBeginAnywhereInABufferAndHaveNames) {
   named.insert(10, std::string(40, 'n') + '\0');
   std::string packed;
   for (int i = 0; i < 20'000; ++i) packed += named + (i % 7 == 0 ? Gzip("") : "");
-  EXPECT_EQ(ReadAll(folder.Write("a.gz", packed + std::string(99, '\0'))).records,
-            Records(20'000, "x\n"));
+  const std::string padded = packed + std::string(10'240 - (packed.size() % 10'240), '\0');
+  EXPECT_EQ(ReadAll(folder.Write("a.gz", padded)).records, Records(20'000, "x\n"));
+  EXPECT_THAT([&] { ReadAll(folder.Write("a.gz", packed + std::string(99, '\0'))); },
+              FailsWith("stretch of zeros"));
   EXPECT_THAT([&] { ReadAll(folder.Write("a.gz", packed + "more\n")); }, FailsWith("other data"));
 }
 
