@@ -13,18 +13,28 @@ which was fixed afterwards. No recorded run has the last fixes.
 - Two tests of ranks are less strict. Ranks may no longer read two datasets in different orders, or two batches alone, since ranks on different copies make the same calls.
 - The test of a part beside another's leftovers now requires success, but has no recorded part and waits for three requests, not for 40 s.
 
+## The second ten testers
+
+Three tested the code after those fixes, and found 29 bugs. Seven tried the next fixes, and found 53, of which a fix had caused about 30. One of those lost data: a node
+took a maintenance that had just ended for a reason not to drain. Six recorded runs with 53,916 events showed no loss and no wrong byte. The checker that they began with
+tied a withheld dataset to a later load of its name after a restore, and was mended first.
+
+A mistake of ours weakens their comparisons. The programs that they were given as those from before the fixes were really 0.4.0's. So where a tester says that a fix caused a bug,
+it has shown that 0.4.0 lacks it, and has picked the commit by reading.
+
 ## Not traced
 
-- Several tests of waves miss their bounds when an unrelated change [shifts the simulator's choices](bugs/load-counts-disk-that-just-died.md).
-  `Pairs.NoMixOfDeparturesLeavesABlockShortOrADrainWaiting` once did so too.
-- In one of 5,000 seeds, the removal of a dataset never ended.
+- `WavePace.AHiccupCostsAboutItsLengthAndMarksNoWorker` misses its bound in 1 of 25 seeds.
+- In 2 of 9,000 seeds, a job or a read beside a slow or badly linked machine passed the simulator's bound. In one of 5,000 earlier ones, the removal of a dataset never ended.
 - On a busy host, no notice of 10 s ended in time, where 0.4.0 managed three of seven. A notice now also waits for running loads.
+- Once, the checker got a 403 just after workers were killed. Another test's cluster had probably taken a dead worker's port.
 
-## Leads from reading
+## Leads
 
-- A drain does not wait for a load that repairs a dataset. A job may commit with one copy on a cache whose root is withdrawn.
-- A job that was under way at a backup, and committed before its token was revoked, fails after the restore.
-- A `dataset rm` that got a 503 answers "no dataset" when it is run again.
-- `team rm` does not notice other teams' epochs if the team's roots were withdrawn first.
-- Whoever has a signed address can use up its team's rate.
-- Loops that threads make over epochs of different lengths are never compared between ranks.
+- A job on a cache may fail for good while the only machines with its mount reboot. A throttled export to S3 may hold up jobs.
+- A disk that takes over a second to give its error passes a load's test. Restarting the only metadata host while all workers have notice ends those notices.
+- Teams of one name from 0.4.0 share one mark of removal. `team rm` after restoring an older backup may strand that team's data.
+- A `Bookmark` over folders that come in turn, with two numbered passes each, resumed wrongly at 6 of 21 steps. A save just after a look, with no loop open, resumed wrongly.
+- A run with `mixture` that is forked from another's match removes its parent's epochs.
+- `test_a_load_that_fits_outlasts_a_killed_one_of_its_part` passes even if the load is charged in full.
+- With 20 descriptors, `get` aborts within libgcrypt. A Databricks marker of 50,000 files takes `shuffle` past 32 MB.

@@ -38,7 +38,7 @@ def test_eight_of_nine_machines_get_notice(make_nodes):
         gave_up = [i for i in range(10) if "given_up" in (nodes.folder / f"n{i}.log").read_text()]
         lost = everything - blocks(stays)
         with the_bug():
-            assert not lost and not gave_up
+            assert (lost, gave_up) == (set(), [])
     finally:
         for node in nodes.running.values():
             node.send_signal(signal.SIGINT)
