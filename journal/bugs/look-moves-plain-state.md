@@ -38,3 +38,5 @@ The tests are those named `test_a_look_that_only_the_resume_takes_*`.
 
 A look after a pass had ended, followed by a save, made a resume repeat that pass. In a numbered pass, or within `epochs`, that save is now refused.
 The test is `test_a_look_after_the_end_of_a_pass_is_not_saved`.
+
+Accelerate's prepared loader reads one batch ahead, so a look through it takes two, and passes for a loop. An independent tester (a model) found that. Nothing has been tried yet: see `tests/open/test_open_prepared_looks.py`.

@@ -11,3 +11,6 @@
 **Test.** `test_a_match_refuses_a_changed_dataset_whose_records_are_left_out_by_place`.
 
 **Cost.** A run with such a holdout makes a dry run before each epoch.
+
+**Still open,** for lack of time: a match forgets a dataset over a stage that lacks it, and has no digest for a later epoch's holdout. It also refuses a later epoch's dataset that was cleaned of its
+takedown. See `tests/open/test_open_matches.py` and `test_open_cleaned_datasets.py`.

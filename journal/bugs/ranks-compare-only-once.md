@@ -36,6 +36,6 @@ The tests are `test_threads_that_read_copies_of_different_sizes_are_refused` and
 
 ## A preview of the training epoch
 
-An independent tester (a model) had one rank preview the epoch that all then trained on. The others' loop was compared with the preview, and the next epoch was refused. A rank that has
-finished a loop which another left for the same epoch now counts both. If it has not finished, or has validated in between, the refusal stays: a rank that repeats an epoch of few
-steps makes those calls. The test is `test_a_preview_of_the_training_epoch_differs_from_a_short_epoch_that_is_repeated`.
+An independent tester (a model) had one rank preview the epoch that all then trained on. The others' loop was compared with the preview, and the next epoch was refused. A rule that
+forgave this was taken back: another tester showed that it also forgave a rank that began its epoch again in mid-training, and repeated records in silence. Such a preview needs
+`rank=0, ranks=1`. The test is `test_a_rank_that_alone_begins_its_epoch_again_is_refused_at_the_next`.

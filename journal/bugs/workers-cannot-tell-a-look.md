@@ -27,3 +27,6 @@ repeated. So the workers' states also say whether the run takes looks. It also l
 **Cost.** The package replaces public methods of other libraries, which [it had stopped doing](../trainers-by-public-hooks.md). At first, any loader with workers and an iterable dataset got the
 counting iterator, since only the workers know what a wrapper reads. But loaders of other data must stay as they are. So the dataset is looked for among the wrapper's attributes,
 and one that is hidden elsewhere is refused on several ranks. It reads and sets the loaders' private `_iterator`. A subclass that calls no inherited `__iter__` is not followed.
+
+An independent tester (a model) showed that the search missed a dataset in a data module or deep in a pipeline, and stalled on parts that refer to their parent. It now visits each object once, at
+most 1,000 in all, and passes through one that is not iterable. The tests are in `tests/trainers/test_datasets_in_modules.py` and `test_deep_pipelines.py`.

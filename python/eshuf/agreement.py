@@ -34,7 +34,6 @@ class Turn:
 
     passes: int = 0
     resumes: int | None = 0  # In that pass. Unknown, if other ranks may have made fewer.
-    answer: str = ""  # Of the latest loop.
     has_failed: bool = False  # The latest read.
     is_unfinished: bool = False  # The latest loop, which began at its epoch's start.
 
@@ -128,10 +127,6 @@ def _after_previews(membership: _Membership, loops: str, claim: Claim) -> Turn:
         return turn
     first, _ = membership.say(f"{loops} {turn.passes} {turn.resumes}", claim.answer, claim.words)
     passes = turn.passes + 1
-    was_whole = first == turn.answer != claim.answer and not turn.is_unfinished
-    if was_whole and membership.is_said(f"{loops} {turn.passes} left for {first}"):
-        membership.turns[loops] = Turn(passes, 0, first)  # It was compared with a preview of it.
-        return _after_previews(membership, loops, claim)
     while first != claim.answer and membership.is_said(left := f"{loops} {passes} left"):
         if membership.is_said(f"{left} for {claim.answer}"):
             return Turn(passes)
@@ -144,7 +139,7 @@ def agree_on_loop(loops: str, claim: Claim) -> None:
     if (membership := _current()) is None:
         return
     turn = _after_previews(membership, loops, claim)
-    after = Turn(turn.passes + 1, 0, claim.answer)
+    after = Turn(turn.passes + 1)
     if claim.start:
         resumes = None if turn.has_failed or turn.resumes is None else turn.resumes + 1
         after = Turn(turn.passes, resumes)

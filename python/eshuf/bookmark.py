@@ -98,6 +98,8 @@ class Bookmark:
             self._counts_passes = False
         elif batches.epoch.number < latest.epoch:
             self._counts_passes = True
+        elif latest.pass_number == latest.epoch == batches.epoch.number - 1:
+            self._counts_passes = bool(self._counts_passes)
 
     def state_dict(self) -> dict[str, str]:
         """One text, since torch.distributed.checkpoint loads only the keys that it expects."""

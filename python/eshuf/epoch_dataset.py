@@ -20,6 +20,8 @@ from eshuf.samples import Batch, Samples
 from eshuf.turns import Turns
 from eshuf.world import Rank
 
+_SEARCHED_MAX = 1000  # Objects within a loader.
+
 
 class EpochDataset(IterableDataset[Batch]):
     """Yields this rank's `Batches`, so its loader needs `batch_size=None`.
@@ -164,20 +166,27 @@ class EpochDataset(IterableDataset[Batch]):
             self._read_elsewhere, self._prepared = False, None
 
 
-def holds_dataset(holder: object, depth: float = 4) -> bool:
-    """Whether an `EpochDataset` is among the parts of a loader or a wrapper."""
-    if isinstance(holder, EpochDataset) or depth <= 0:
-        return isinstance(holder, EpochDataset)
-    parts: Iterable[object] = getattr(holder, "__dict__", {}).values()
-    if isinstance(holder, list | tuple | dict):
-        parts = itertools.islice(holder.values() if isinstance(holder, dict) else holder, 32)
-    depth -= 0.25 if isinstance(holder, IterableDataset) else 1  # Wrappers may be stacked high.
-    return any(holds_dataset(each, depth) for each in parts if isinstance(each, Iterable))
+def holds_dataset(holder: object, owners: int = 0) -> bool:
+    """Whether an `EpochDataset` is among the iterable parts of a loader or a wrapper. The way to it
+    may lead through so many `owners` that are not iterable, such as a data module."""
+    found, seen = [(holder, owners)], {id(holder)}
+    for each, spare in itertools.islice(found, _SEARCHED_MAX):  # It grows meanwhile.
+        if isinstance(each, EpochDataset):
+            return True
+        parts: Iterable[object] = getattr(each, "__dict__", {}).values()
+        if isinstance(each, list | tuple | dict):
+            parts = itertools.islice(each.values() if isinstance(each, dict) else each, 32)
+        for part in [*parts]:
+            left = spare - (not isinstance(part, Iterable))
+            if left >= 0 and id(part) not in seen and not isinstance(part, str | bytes):
+                seen.add(id(part))
+                found.append((part, left))
+    return False
 
 
 def reads_dataset(loader: object) -> bool:
     dataset = getattr(loader, "dataset", None)
-    return isinstance(dataset, IterableDataset) and holds_dataset(dataset)
+    return isinstance(dataset, IterableDataset) and holds_dataset(dataset, owners=1)
 
 
 _datasets = weakref.WeakValueDictionary[uuid.UUID, EpochDataset]()

@@ -9,7 +9,7 @@ from typing import Any
 
 from torch.utils.data import DataLoader
 
-from eshuf.epoch_dataset import EpochDataset, holds_dataset
+from eshuf.epoch_dataset import EpochDataset, holds_dataset, reads_dataset
 from eshuf.lightning_checkpoint import (
     Progress,
     Saved,
@@ -143,7 +143,7 @@ def _resume_stateful(trainer: Any, place: Progress) -> None:
         if _length(loader) != saved["length"]:
             raise RuntimeError(_OTHER_SIZES)
     is_ahead = trainer.num_training_batches == float("inf")
-    if is_ahead and any(map(holds_dataset, _loaders(trainer))):
+    if is_ahead and any(holds_dataset(x) or reads_dataset(x) for x in _loaders(trainer)):
         raise RuntimeError(OUT_OF_STEP)
     for position in (each.dataset._position for each in _stateful_of_epochs(trainer)):
         if position.unbegun:

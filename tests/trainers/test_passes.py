@@ -141,6 +141,7 @@ PLANS = {
     "one last folder": lambda first: [(n // 2, n) for n in range(2 * max(2, first), 6)],
     "counted in each": lambda first: [*itertools.product(range(max(1, first), 3), range(3))],
     "numbered by step": lambda first: [(n, 3 * (n - 1)) for n in range(max(1, first), 3)],
+    "always pass 0": lambda first: [(n, 0) for n in range(first, 3)],
     "in another order": lambda first: [([0, 2, 1][n], n) for n in range(first, 3)],
     "backwards": lambda first: [(2 - n, n) for n in range(first, 3)],
 }

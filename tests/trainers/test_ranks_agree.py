@@ -210,14 +210,10 @@ def test_only_a_loop_that_was_left_for_a_common_one_may_be_made_alone(
     assert second == [4] if is_sound else "would lose and repeat records" in second
 
 
-@pytest.mark.parametrize("count", [10, 3])
-def test_a_preview_of_the_training_epoch_differs_from_a_short_epoch_that_is_repeated(
-    store, kinds, count
-):
-    common = [(kinds["first"], count), (kinds["next"], count)]
-    own = [(kinds["first"], 3), *(common if count == 10 else common[:1])]
-    second = run(store, "parts_of", loops=[own, common])[1]
-    assert second == [10, 10] if count == 10 else "would lose and repeat records" in second
+def test_a_rank_that_alone_begins_its_epoch_again_is_refused_at_the_next(store, kinds):
+    common = [(kinds["first"], 10), (kinds["next"], 10)]
+    second = run(store, "parts_of", loops=[[(kinds["first"], 3), *common], common])[1]
+    assert "would lose and repeat records" in second
 
 
 def test_workers_are_checked_under_a_long_tmpdir(store, kinds, tmp_path):
