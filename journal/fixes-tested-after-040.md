@@ -15,7 +15,7 @@ which was fixed afterwards. No recorded run has the last fixes.
 
 ## The second ten testers
 
-Three tested the code after those fixes, and found 29 bugs. Seven tried the next fixes, and found 53, of which a fix had caused about 30. One of those lost data: a node
+Three tested the code after those fixes, and found 29 bugs. Seven tried the next fixes, and found 54, of which a fix had caused about 30. One of those lost data: a node
 took a maintenance that had just ended for a reason not to drain. Six recorded runs with 53,916 events showed no loss and no wrong byte. The checker that they began with
 tied a withheld dataset to a later load of its name after a restore, and was mended first.
 
@@ -33,6 +33,7 @@ it has shown that 0.4.0 lacks it, and has picked the commit by reading.
 
 - A job on a cache may fail for good while the only machines with its mount reboot. A throttled export to S3 may hold up jobs.
 - A disk that takes over a second to give its error passes a load's test. Restarting the only metadata host while all workers have notice ends those notices.
+- A coordinator that is cut off from the workers a third time held its jobs for 28 s, in 2 of 3 runs. Under stalls of 15 s, a tester saw no commit within 210 s.
 - Teams of one name from 0.4.0 share one mark of removal. `team rm` after restoring an older backup may strand that team's data.
 - A `Bookmark` over folders that come in turn, with two numbered passes each, resumed wrongly at 6 of 21 steps. A save just after a look, with no loop open, resumed wrongly.
 - A run with `mixture` that is forked from another's match removes its parent's epochs.

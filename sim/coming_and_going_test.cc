@@ -142,11 +142,30 @@ TEST(Notice, WaitsForNothingWhenTheWholeClusterStops) {
     PlaySeeds({.coordinators = coordinators}, StopEverything);
 }
 
+// The drains cannot end, since they wait for the dead machine.
+Task<> StopUntidily(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 10);
+  co_await Maintain(api, "m1w0", 1h);
+  WorkerOn(cluster, 0).Halt(true);
+  co_await cluster.client.Sleep(3s);
+  TaskGroup nodes(cluster.client);
+  for (size_t host = 0; host < cluster.coordinators.size(); ++host)
+    nodes.Spawn(StopMetadataHost(cluster, host, 33s));
+  for (const size_t machine : {2, 3}) nodes.Spawn(Leave(cluster, machine, 33s));
+  co_await cluster.client.Sleep(30s);
+  co_await Leave(cluster, 1, 3s);
+  co_await nodes.Join();
+}
+
+TEST(Notice, TheWholeClusterStopsBesideADeadNodeAndALateOneInMaintenance) {
+  PlaySeeds({.machines = 4, .coordinators = 3}, StopUntidily);
+}
+
 Task<> LeaveBeforeASuccessorIsUp(bool with_a_metadata_host, Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 100'000, 10);
   const size_t blocks = PlacesOf(cluster, kBlocks).size();
   TaskGroup nodes(cluster.client);
-  if (with_a_metadata_host) nodes.Spawn(StopMetadataHost(cluster, 0, 10s));
+  if (with_a_metadata_host) nodes.Spawn(StopMetadataHost(cluster, 0, 5min));
   for (size_t machine = 0; machine < cluster.plan.machines; ++machine)
     nodes.Spawn(Leave(cluster, machine, 5min));
   co_await cluster.client.Sleep(4min);

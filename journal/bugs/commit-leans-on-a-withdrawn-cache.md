@@ -10,5 +10,6 @@
 
 **Test.** `test_so_does_a_cache_whose_root_is_withdrawn`.
 
-**Cost.** One read of the team's record at each commit on a team's cache. An epoch of `--no-spare` still has one copy, as it has if the root is withdrawn after
-the commit. `eshuf health` names the cache.
+**Cost.** One read of the team's record at each commit on a team's cache.
+
+**Still open.** An epoch of `--no-spare` still has one copy, since its number of copies is fixed at its submission. `tests/open/test_open_caches.py` is expected to fail.

@@ -11,12 +11,12 @@ inline constexpr Duration kNoticePatience = 3s;
 // A coordinator follows the drain for this long after a notice.
 inline constexpr Duration kNoticeRepeatedWithin = 10s;
 
-// A cluster can stop without a worker that has been silent for this long, which outlasts a reboot.
-inline constexpr Duration kNoticeSilenceMax = 3min;
-
 // Nodes that are stopped within this time are stopped at once. A metadata host stays for so long,
 // so that it can tell the others.
 inline constexpr Duration kStopSpread = 5s;
+
+// It waits this long for its coordinator, which is restarted if it got the signal too.
+inline constexpr Duration kOwnCoordinatorPatience = 15s;
 
 // A node asks this often whether its workers are in maintenance.
 inline constexpr Duration kMaintenanceNewsPeriod = 2s;

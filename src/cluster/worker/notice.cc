@@ -50,19 +50,30 @@ Task<> NoticeGiver::Give(Duration limit) {
   if (!drain_is_over_) host_->Log("drain_given_up", "its time is up");
 }
 
+// A metadata host also stays for the drains of other nodes, which cannot end without one.
 Task<> NoticeGiver::DrainAndStay() {
-  const Instant earliest = host_->Now() + (node_.own_coordinator.empty() ? 0s : kStopSpread);
+  const Instant began = host_->Now();
   if (!drain_is_over_) co_await Drain();
   drain_is_over_ = true;
-  while (host_->Now() < earliest && !ClusterStops()) {
+  if (node_.own_coordinator.empty()) co_return;
+  const pb::Peer own = PeerAt(node_.own_coordinator);
+  const pb::Notice for_no_worker;
+  for (Instant answered = began; !ClusterStops(); co_await host_->Sleep(kHeartbeatInterval)) {
     co_await TellAll();
-    co_await host_->Sleep(kHeartbeatInterval);
+    auto others = co_await Try(rpc_->Ask<pb::NoticeReply>(own, for_no_worker, kNoticePatience));
+    const Instant now = host_->Now();
+    if (others.ok()) answered = now;
+    const bool is_free =
+        others.ok() ? others.value().waits_for().empty() : now - answered > kOwnCoordinatorPatience;
+    if (is_free && now - began >= kStopSpread) co_return;
   }
 }
 
 Task<> NoticeGiver::Drain() {
   for (std::string shown;; co_await host_->Sleep(kHeartbeatInterval)) {
     std::optional<std::string> waits_for = co_await TellAll();
+    // Workers in maintenance wait for nothing, so it has ended.
+    if (waits_for && !waits_for->empty()) maintained_until_ = Instant::min();
     if (!waits_for) {
       bool is_needed = host_->Now() >= maintained_until_;
       if (is_needed) is_needed = co_await node_.holds_data();

@@ -82,10 +82,11 @@ class Membership {
       unheard.erase(worker.name());
       if (worker.duty == Duty::kMaintained) continue;
       asked_until_ = coordinator_->host.Now() + kNoticeRepeatedWithin;
-      const std::string wait = drains_.value(IdText(id), "the next check");
+      const std::string wait = WaitOf(worker);
       if (!wait.empty()) reply.set_waits_for(wait);
     }
     if (!unheard.empty()) reply.set_waits_for(fmt::format("{} to answer", *unheard.begin()));
+    if (notice.workers().empty() && AnyNoticeWaits()) reply.set_waits_for("other nodes to drain");
     reply.set_all_stop(coordinator_->host.Now() < stopping_until_ && AllWorkersStop());
     co_return reply;
   }
@@ -105,13 +106,21 @@ class Membership {
     co_return answer;
   }
 
+  // A silent one could be given nothing once the metadata hosts have stopped.
   [[nodiscard]] bool AllWorkersStop() const {
-    const auto stays = [this](const auto& entry) {
-      const Member& worker = *entry.second;
-      return roster_->Silence(worker.id()) < kNoticeSilenceMax && !worker.gave_notice &&
-             !worker.drains();
-    };
-    return roster_->MachinesUsable() == 0 && std::ranges::none_of(roster_->ByName(), stays);
+    return std::ranges::none_of(std::views::values(roster_->members()), [](const Member& worker) {
+      return worker.takes_work() && !worker.gave_notice;
+    });
+  }
+
+  [[nodiscard]] std::string WaitOf(const Member& worker) const {
+    return drains_.value(IdText(worker.id()), "the next check");
+  }
+
+  [[nodiscard]] bool AnyNoticeWaits() const {
+    return std::ranges::any_of(std::views::values(roster_->members()), [this](const Member& one) {
+      return one.duty == Duty::kLeaves && !WaitOf(one).empty();
+    });
   }
 
   // Once for all the nodes that ask, since a third of the cluster may.
