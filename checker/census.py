@@ -13,16 +13,20 @@ COPIES = 2  # The default of --copies.
 
 
 class _Census:
-    def __init__(self, claim: Event, looks: list[Event]) -> None:
+    def __init__(self, claim: Event, looks: list[Event], *, has_flipped_bits: bool) -> None:
+        """Nobody knows of a flipped bit until it is read, so then a copy counts by its name."""
         self.claim = claim
         self.begin, self.end = min(x.begin for x in looks), max(x.end for x in looks)
         self._apart_by = ["machine", "rack"] if claim.sent["after"] == "healing" else ["machine"]
         found = (item for look in looks for item in look.got["disks"].items())
         self._disks = [disk for worker, disk in found if worker not in claim.got["draining"]]
         self._holders: dict[str, dict[tuple[str, int], list[Disk]]] = defaultdict(dict)
+        most: Counter[str] = Counter()
+        for disk in self._disks if has_flipped_bits else []:
+            most |= Counter(disk["blobs"])
         for disk in self._disks:
-            for blob, records in disk["blobs"].items():
-                owner, name = blob.split("/")
+            for blob, own in disk["blobs"].items():
+                (owner, name), records = blob.split("/"), max(own, most[blob])
                 self._holders[owner].setdefault((name, records), []).append(disk)
 
     def blobs_with(self, copies: int, owner: str) -> list[tuple[str, int]]:
@@ -55,9 +59,10 @@ class _Census:
 
 def _censuses(history: History) -> Iterator[_Census]:
     until = NEVER
+    has_flipped_bits = any("bits flipped" in x.sent.values() for x in history.of("fault"))
     for claim in reversed([event for event in history.of("census") if event.ok]):
         if looks := [x for x in history.of("look") if claim.begin <= x.begin < until]:
-            yield _Census(claim, looks)
+            yield _Census(claim, looks, has_flipped_bits=has_flipped_bits)
         until = claim.begin
 
 

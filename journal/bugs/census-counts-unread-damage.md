@@ -1,0 +1,11 @@
+# The checker's census called an unread flipped bit a missing copy
+
+**Found by** the test itself.
+
+**How it showed.** `test_bits_flipped_on_disk` failed once. A block was on three disks, but a flipped bit in one copy's table of sizes made the census count no records there.
+
+**Cause.** Nothing had read that copy yet, and scrubbing takes far longer than the test.
+
+**Fix.** After that fault, a copy counts by its name, if a sound one gives the block's records.
+
+**Test.** The recorded history of that run has no violation now.
