@@ -7,7 +7,7 @@ import sys
 from dataclasses import asdict, replace
 from typing import Any
 
-from eshuf import under_lightning
+from eshuf.fits import Fit, fits
 from eshuf.lightning_checkpoint import (
     Progress,
     Saved,
@@ -23,9 +23,9 @@ from eshuf.lightning_loaders import (
     after_batch,
     begin_epoch,
     enter_epoch,
-    followed,
     follows_all,
     has_same_data,
+    keep,
     places_of,
     reads_ahead,
     release,
@@ -56,9 +56,14 @@ class EpochCallback(_Callback):  # type: ignore[misc]
             return
         self._loaded, self._is_set_up, self._goes_on = {}, False, False
         self._before_step = self._left = None
-        under_lightning.callbacks[self] = []
+        fits[trainer] = Fit()
+        # An error may have kept the last `fit` from `on_exception`, or come again there.
+        is_behind = self._training and trainer.global_step > self._taken.step
+        self._training = False
         if _processed(trainer) == 0:  # It may have served another trainer.
             self._trained = None
+        elif is_behind:
+            self._left = self._trained
         elif self._trained and places_of(self._trained):
             # A second `fit` finishes an epoch that was cut short, unless it reads a checkpoint.
             loop = trainer.fit_loop.state_dict()
@@ -76,25 +81,20 @@ class EpochCallback(_Callback):  # type: ignore[misc]
         self._is_set_up = True
 
     def teardown(self, trainer: Any, pl_module: Any, stage: str) -> None:
-        self._loaded = {}
-        self._leave()
+        self._loaded, self._training = {}, False
+        if stage == "fit":
+            fits[trainer].is_torn_down = True
 
     def on_exception(self, trainer: Any, *_: Any) -> None:
         self._follow(trainer)
-        for position in followed(trainer):  # Lightning may not have measured them yet.
-            position.kept_by_trainer = True
-        self._leave()
-
-    def _leave(self) -> None:
         self._training = False
-        under_lightning.callbacks.pop(self, None)
 
     def on_save_checkpoint(self, trainer: Any, pl_module: Any, checkpoint: Saved) -> None:
         self._follow(trainer)
         if fault := self._fault_of_saving(trainer):
             error = sys.exception() if trainer.interrupted else None
             if error:  # It will cut off `on_exception`.
-                self._leave()
+                self._training = False
             error = error or RuntimeError("this checkpoint could not be resumed")
             error.add_note(f"eshuf saves no checkpoint here, since {fault}.")
             raise error
@@ -139,11 +139,12 @@ class EpochCallback(_Callback):  # type: ignore[misc]
         self._goes_on = False
         checkpoint[_KEY] = asdict(place)
         self._loaded = {key: checkpoint[key] for key in _RESTORED_LATE if key in checkpoint}
-        under_lightning.callbacks[self] = place.states
+        fits[trainer].states = place.states
         # Lightning does this only after `configure_optimizers`, which may ask for a loader.
         trainer.fit_loop.load_state_dict(loop)
 
     def on_train_start(self, trainer: Any, pl_module: Any) -> None:
+        keep(trainer)
         if self._loaded:
             self._resume(trainer, Progress(**self._loaded[_KEY]))
         elif self._left and has_same_data(trainer, self._left):
@@ -155,7 +156,7 @@ class EpochCallback(_Callback):  # type: ignore[misc]
             self._first_epoch = trainer.current_epoch
             self.on_train_epoch_start(trainer, pl_module)
         self._loaded, self._training = {}, True
-        under_lightning.callbacks[self] = []
+        fits[trainer].states = ()
 
     def _resume(self, trainer: Any, place: Progress) -> None:
         epochs = trainer.fit_loop.epoch_progress.current

@@ -10,6 +10,7 @@ from typing import Any
 from torch.utils.data import DataLoader
 
 from eshuf.epoch_dataset import EpochDataset, holds_dataset, reads_dataset
+from eshuf.fits import fits
 from eshuf.lightning_checkpoint import (
     Progress,
     Saved,
@@ -46,6 +47,10 @@ def followed(trainer: Any) -> list[Position]:
 
 def follows_all(trainer: Any) -> bool:
     return all(map(position_of, _loaders(trainer)))
+
+
+def keep(trainer: Any) -> None:
+    fits[trainer].kept.update([*followed(trainer), *_stateful_of_epochs(trainer)])
 
 
 def release(trainer: Any) -> None:

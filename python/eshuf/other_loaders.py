@@ -18,6 +18,7 @@ from torch.utils.data import DataLoader, IterableDataset
 from eshuf import loader_workers, under_accelerate, under_fabric, under_lightning
 from eshuf.batches import Batches
 from eshuf.comparison import Comparison, Reading, WrappedComparison
+from eshuf.fits import is_kept
 from eshuf.place import places_in
 
 _OWN_LOADER = "look at batches with a dataset and loader of their own, or use an EpochLoader"
@@ -82,7 +83,8 @@ class _Progress:
 class _Loops:
     """Of one loader."""
 
-    def __init__(self) -> None:
+    def __init__(self, loader: object) -> None:
+        self._loader = weakref.ref(loader)
         self.crew = _Crew()
         self.is_launched = False  # For the next loop.
         self.latest: _Progress | None = None  # The loop that the loader's state is of.
@@ -91,12 +93,12 @@ class _Loops:
     def has_lost_state(self) -> bool:
         """Whether a loaded state has gone to what may be a look. Lightning may end an epoch after
         one batch, and its callback checks the place."""
-        last = None if under_lightning.callbacks else self.latest
+        last = None if is_kept(self._loader()) else self.latest
         return bool(last and last.has_resumed() and last.may_be_a_look(is_open=bool(self.open)))
 
     def check_new_loop(self) -> None:
         """Within an open loop, it may be a look itself."""
-        if (last := self.latest) is None or self.open or under_lightning.callbacks:
+        if (last := self.latest) is None or self.open or is_kept(self._loader()):
             return
         if last.repeats or self.has_lost_state():
             raise RuntimeError(_AFTER_ONE_BATCH)
@@ -181,7 +183,7 @@ def _telling_workers(loader: Any, crew: uuid.UUID | None) -> Iterator[None]:  # 
         getattr(loader, "next_iter_state", None),
         hasattr(loader, "next_iter_state"),
     )
-    fault: Exception | None = under_lightning.fault_of_reader(None, is_stateful=is_stateful)
+    fault: Exception | None = under_lightning.fault_of_reader(loader, is_stateful=is_stateful)
     if loader_workers.is_unordered(loader) and loader.num_workers > 1:
         fault = ValueError(loader_workers.UNORDERED)
     elif state and state.get("_iterator_finished"):
@@ -198,9 +200,12 @@ def _telling_workers(loader: Any, crew: uuid.UUID | None) -> Iterator[None]:  # 
 @contextlib.contextmanager
 def _launching(loader: Any) -> Iterator[None]:  # noqa: ANN401
     """Around a call that needs workers for the loader's next loop."""
-    loops, is_stateful = _loops.setdefault(loader, _Loops()), hasattr(loader, "next_iter_state")
+    loops, is_stateful = (
+        _loops.setdefault(loader, _Loops(loader)),
+        hasattr(loader, "next_iter_state"),
+    )
     if loader._iterator is None and (is_stateful or loader.persistent_workers):
-        loops = _loops[loader] = _Loops()  # A state was loaded, or the workers were ended.
+        loops = _loops[loader] = _Loops(loader)  # A state was loaded, or the workers were ended.
     loops.check_new_loop()
     if loops.is_launched:
         yield

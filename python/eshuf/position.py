@@ -8,6 +8,7 @@ from dataclasses import dataclass, replace
 from typing import Any
 
 from eshuf.batches import Batches
+from eshuf.fits import is_kept
 from eshuf.passes import Passes
 from eshuf.place import Place
 
@@ -66,7 +67,6 @@ class Position:
     def __init__(self, batches: Batches) -> None:
         self.batches = batches
         self.loops = 0  # Begun so far.
-        self.kept_by_trainer = False  # Then no resume depends on `save`.
         self.has_bookmark = False
         self.held: int | None = None  # Where a trainer wants the loops that are yet to be made.
         self.refusal: str | None = None  # Why no loop may begin before a state is loaded.
@@ -86,6 +86,11 @@ class Position:
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         self.__dict__ = state | {"unbegun": weakref.WeakSet()}
+
+    @property
+    def kept_by_trainer(self) -> bool:
+        """Then no resume depends on `save`."""
+        return is_kept(self)
 
     @property
     def loaded(self) -> Place | None:
@@ -292,7 +297,7 @@ class Position:
             self._describe(max(others, key=lambda each: (each.given, each.consumed)))
 
     def _begin(self) -> int:
-        if (held := self.held) is not None:
+        if (held := self.held) is not None and self.kept_by_trainer:
             self.held = held if self.batches.count(held) else None  # It may cycle.
             return held
         self._take_owed()

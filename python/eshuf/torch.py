@@ -87,7 +87,7 @@ class EpochLoader(DataLoader[Any]):
 
     def state_dict(self) -> dict[str, Any]:
         """A `State` that counts every batch that the loop was given. All ranks have the same."""
-        under_lightning.before_saving(self._position)
+        under_lightning.before_saving()
         self._take_datasets_state()
         return {**self._position.save().saved()}
 

@@ -1,16 +1,15 @@
 """What loaders and datasets know of `eshuf.lightning`, which they must not import."""
 
-import weakref
-from collections.abc import Sequence, Sized
+from collections.abc import Sized
 from typing import Any
 
 from torch.utils.data import DataLoader
 
 from eshuf.callers import caller, is_called_from
+from eshuf.fits import PACKAGES, calling_trainer, fits, states_to_resume
 from eshuf.place import Place
 from eshuf.position import Position
 
-_PACKAGES = "lightning.pytorch", "pytorch_lightning"
 _NO_CALLBACK = (
     "Lightning alone would resume an EpochLoader in the wrong place: add "
     "eshuf.lightning.EpochCallback() to the Trainer's callbacks"
@@ -20,9 +19,6 @@ NOT_FOLLOWED = (
     "train_dataloader, and change its batches in collate_fn or on_before_batch_transfer. A "
     "subclass or wrapper must keep its length, and must not skip batches or read ahead"
 )
-
-# Each `EpochCallback` of a running `fit`, with the loaders' states in the checkpoint that it read.
-callbacks = weakref.WeakKeyDictionary[object, Sequence[dict[str, Any]]]()
 
 
 def position_of(loader: Any) -> Position | None:  # noqa: ANN401
@@ -48,22 +44,20 @@ def keeps_its_own(loader: object) -> bool:
 
 def before_measuring(position: Position) -> None:
     """Lightning asks once for a loader's length, which depends on what its patterns match."""
-    for states in callbacks.values():
-        position.kept_by_trainer = True
-        for state in states:
-            position.batches.epoch.take_match_of(Place.read(state))
+    for state in states_to_resume():
+        position.batches.epoch.take_match_of(Place.read(state))
 
 
-def fault_of_reader(position: Position | None, *, is_stateful: bool = False) -> RuntimeError | None:
-    """If Lightning begins a training loop whose place nobody keeps. A worker has no `position`."""
-    combined = caller("CombinedLoader", *_PACKAGES)
-    if combined is None or not getattr(caller("Trainer", *_PACKAGES), "training", False):
+def fault_of_reader(reader: object, *, is_stateful: bool = False) -> RuntimeError | None:
+    """If Lightning begins a training loop whose place nobody keeps. `reader` is a `Position`, or
+    a loader with workers."""
+    combined, trainer = caller("CombinedLoader", *PACKAGES), calling_trainer()
+    if combined is None or not getattr(trainer, "training", False):
         return None
-    if position:
-        position.kept_by_trainer = bool(callbacks)
-    if not callbacks:
+    if (fit := fits.get(trainer)) is None or fit.is_torn_down:
         return RuntimeError(_NO_CALLBACK)
-    if position and position in map(position_of, combined.flattened):
+    fit.kept.add(reader)
+    if reader in map(position_of, combined.flattened):
         return None
     is_stateful = is_stateful or is_called_from("torchdata")
     if is_stateful and any(map(keeps_its_own, combined.flattened)):
@@ -71,8 +65,7 @@ def fault_of_reader(position: Position | None, *, is_stateful: bool = False) -> 
     return RuntimeError(NOT_FOLLOWED)
 
 
-def before_saving(position: Position) -> None:
+def before_saving() -> None:
     """So that a checkpoint of the error above does not replace a good one."""
-    if position.kept_by_trainer or callbacks or caller("CombinedLoader", *_PACKAGES) is None:
-        return
-    raise RuntimeError(_NO_CALLBACK)
+    if caller("CombinedLoader", *PACKAGES) is not None and calling_trainer() not in fits:
+        raise RuntimeError(_NO_CALLBACK)

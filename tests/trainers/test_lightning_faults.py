@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import pytest
+from counted_fits import BATCH, Counter, bare_trainer, fail, fit, stateful_of, stop
 from training import (
     COUNT,
     EPOCHS,
@@ -15,7 +16,6 @@ from training import (
     loader_of,
     numbers,
     on_two_ranks,
-    ranks,
     torch,
 )
 
@@ -24,58 +24,6 @@ from eshuf.lightning import EpochCallback
 from harness import reserved_port
 
 pytestmark = pytest.mark.filterwarnings("ignore")
-
-BATCH = 20
-
-
-class Counter(lightning.LightningModule):
-    """Its weights count how often the optimizer has stepped on each record of each epoch."""
-
-    def __init__(self, make, faults):
-        super().__init__()
-        self.counts = torch.nn.Parameter(torch.zeros(EPOCHS, COUNT))
-        self.make, self.faults = make, faults
-
-    def configure_optimizers(self):
-        return torch.optim.SGD(self.parameters(), lr=ranks() * self.trainer.accumulate_grad_batches)
-
-    def train_dataloader(self):
-        return self.make(self.current_epoch)
-
-    def training_step(self, batch, batch_idx):
-        self.faults.get((self.current_epoch, batch_idx), bool)(self.trainer)
-        batch = batch["own"] if isinstance(batch, dict) else batch
-        return -self.counts[self.current_epoch, batch].sum()
-
-
-def stop(trainer):
-    trainer.should_stop = True  # As `max_time` does.
-
-
-def fail(*_):
-    raise InterruptedError
-
-
-def fit(folder, make, faults=(), then=bool, callback=True, **options):
-    """Goes on from the folder's checkpoint, and replaces it however the run ends."""
-    model, path = Counter(make, dict(faults)), folder / "last.ckpt"
-    trainer = lightning.Trainer(
-        **devices(),
-        logger=False,
-        enable_progress_bar=False,
-        callbacks=[
-            lightning.pytorch.callbacks.OnExceptionCheckpoint(folder, "last"),
-            *[EpochCallback()] * callback,
-        ],
-        max_epochs=EPOCHS,
-        reload_dataloaders_every_n_epochs=1,
-        **options,
-    )
-    with contextlib.suppress(InterruptedError):
-        trainer.fit(model, ckpt_path=path if path.exists() else None)
-        then(trainer)
-        trainer.save_checkpoint(path)
-    return {*model.counts.round().flatten().tolist()}
 
 
 @pytest.fixture
@@ -406,10 +354,6 @@ def test_lightning_refuses_a_hidden_loader_before_its_first_batch(tmp_path, make
         fit(tmp_path, hidden, {(0, 0): fail})
 
 
-def stateful_of(loader, kind=StatefulDataLoader, **options):
-    return kind(loader.dataset, batch_size=None, collate_fn=numbers, **options)
-
-
 def test_lightning_refuses_a_stateful_loader_that_is_read_ahead(tmp_path, make):
     class Ahead(StatefulDataLoader):
         def __iter__(self):
@@ -433,10 +377,6 @@ def test_lightning_resumes_beside_a_stateful_loader_that_has_finished(tmp_path, 
 
     fit(tmp_path, both, {(2, 3): stop})
     assert fit(tmp_path, both) == {1}
-
-
-def bare_trainer(**options):
-    return lightning.Trainer(**devices(), barebones=True, callbacks=[EpochCallback()], **options)
 
 
 @pytest.mark.parametrize("second", [0, 1], ids=["the same data", "other data"])
