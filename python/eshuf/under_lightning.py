@@ -57,7 +57,7 @@ def fault_of_reader(reader: object, *, is_stateful: bool = False) -> RuntimeErro
     if (fit := fits.get(trainer)) is None or fit.is_torn_down:
         return RuntimeError(_NO_CALLBACK)
     fit.kept.add(reader)
-    if reader in map(position_of, combined.flattened):
+    if any(position_of(each) is reader for each in combined.flattened):
         return None
     is_stateful = is_stateful or is_called_from("torchdata")
     if is_stateful and any(map(keeps_its_own, combined.flattened)):

@@ -216,6 +216,12 @@ def test_a_rank_that_alone_begins_its_epoch_again_is_refused_at_the_next(store, 
     assert "would lose and repeat records" in second
 
 
+def test_a_rank_that_alone_repeats_a_short_epoch_is_refused(store, kinds):
+    first, following = (kinds["first"], 3), (kinds["next"], 3)
+    second = run(store, "parts_of", loops=[[first, first], [first, following]])[1]
+    assert "would lose and repeat records" in second
+
+
 def test_workers_are_checked_under_a_long_tmpdir(store, kinds, tmp_path):
     (long := tmp_path / ("x" * 100)).mkdir()
     arguments = {"folders": [kinds["first"], kinds["next"]], "reader": "forked workers"}
