@@ -6,11 +6,13 @@
 
 **Cause.** A match of mixtures had only the digests of the epochs so far, and not that of a later epoch's dataset with exclusions. A run with only a holdout by position had no match at all.
 
-**Fix.** A match has the digest of each dataset whose records the run leaves out by their places.
+**Fix.** A match has two kinds of digests. Those of the datasets that its epochs depend on always bind. It also *notes* those of every other dataset that the run has seen: an earlier stage's,
+a later epoch's, or a plain run's. A noted one binds just if the request leaves out its records by their places, through an exclusion or a holdout.
 
-**Test.** `test_a_match_refuses_a_changed_dataset_whose_records_are_left_out_by_place`.
+**What failed.** The first fix had one kind. So it forgot a dataset over a stage that lacked it, had none for a later epoch's holdout, and refused a later epoch's dataset that had been cleaned of its
+takedown. Another independent tester (a model) found all three.
 
-**Cost.** A run with such a holdout makes a dry run before each epoch.
+**Tests.** `tests/trainers/test_changed_datasets.py` and `test_a_match_refuses_a_changed_dataset_whose_records_are_left_out_by_place`.
 
-**Still open,** for lack of time: a match forgets a dataset over a stage that lacks it, and has no digest for a later epoch's holdout. It also refuses a later epoch's dataset that was cleaned of its
-takedown. See `tests/open/test_open_matches.py` and `test_open_cleaned_datasets.py`.
+**Cost.** A run with a match makes up to three dry runs before each epoch. With a holdout by position, a dataset that a later epoch names cannot be replaced by other records under that name.
+A `mixture` that is a function is not asked ahead for this, since it may draw random numbers or depend on the loss. Only its run's `datasets` are noted before they are read.

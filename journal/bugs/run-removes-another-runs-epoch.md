@@ -13,4 +13,4 @@ and exclusions, and no stops. The answer to a dry run now names the team.
 **Test.** The first three in `tests/trainers/test_own_epochs.py`.
 
 **Cost.** At its quota, a run makes up to three requests for each kept job with its seed.
-Without `mixture`, a run's own epochs from before a takedown now pass for another run's, and can fill its quota. That is open, for lack of time: see `tests/open/test_open_takedown_quota.py`.
+A run's own epochs from before a takedown then passed for another run's, and filled its quota; see [that bug](takedown-keeps-old-phases.md).

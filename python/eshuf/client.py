@@ -228,8 +228,7 @@ class Client:
         habits = Habits()
         while number is not None:
             job, epoch = self._open_in_series(series, number)
-            if mixture is not None:
-                self._remove_all(series.spent(number))
+            self._remove_all(series.outlived(number))
             if (number := next(upcoming, None)) is not None:
                 # It is asked for again when it is needed.
                 with contextlib.suppress(EshufError, ValueError):

@@ -12,11 +12,12 @@ Fields: TypeAlias = dict[str, Any]
 
 # A hash of the `request`, one of its `run` that leaves out exclusions, its datasets' `digests` by
 # their names, and the `fields` that replace its patterns and amounts. With `mixture`, it has the
-# names for each of the `patterns` in place of those fields, hashes of what is `excluded` by the
-# datasets' digests, and such hashes of `earlier` lists, each with its last epoch. It is plain JSON.
+# names for each of the `patterns` in place of those fields. From `epochs`, it also has the `noted`
+# digests of datasets that it does not depend on yet, hashes of what is `excluded` by the datasets'
+# digests, and such hashes of `earlier` lists, each with its last epoch. It is plain JSON.
 Match: TypeAlias = dict[str, Any]
 
-_AMOUNTS = {"weights", "size", "records", "max_repeat"}  # These come down to repeats.
+AMOUNTS = {"weights", "size", "records", "max_repeat"}  # These come down to repeats.
 _KEEPING = frozenset({"keep_last", "expire_after_seconds", "spare"})  # These change no epoch.
 
 
@@ -39,8 +40,8 @@ def require_same_records(digests: dict[str, str], preview: Fields) -> None:
         if digests.get(name, digest) != digest:
             raise RefusedError(
                 f"dataset {name} was replaced during this run, and has other records, so what the "
-                "run excluded or used would come again. Put the earlier data back, or begin anew "
-                "without the run's match and state"
+                "run excluded or used would come again. Put the earlier data back, give the new "
+                "data another name, or begin anew without the run's match and state"
             )
 
 
@@ -71,6 +72,11 @@ def find_match(fields: Fields, post: Callable[[Fields], Fields]) -> Match:
     return dict(agreed(match["request"], match))
 
 
+def plain_match(fields: Fields) -> Match:
+    """Of a request that takes each of its named datasets whole, whatever their records."""
+    return keys_of(fields) | {"fields": {}, "digests": {}, "patterns": {}}
+
+
 def keys_of(fields: Fields) -> Match:
     return {"request": request_key(fields), "run": request_key(fields | {"exclude": None})}
 
@@ -96,4 +102,4 @@ def pinned(fields: Fields, match: Match | None) -> Fields:
         return fields
     earlier = {"request": request_key(fields, _KEEPING)}  # As 0.3.0 saved it.
     require_own(match, keys_of(fields), earlier)
-    return {name: fields[name] for name in fields.keys() - _AMOUNTS} | dict(match["fields"])
+    return {name: fields[name] for name in fields.keys() - AMOUNTS} | dict(match["fields"])

@@ -1,14 +1,15 @@
 """The requests of a run in which each epoch has a mixture of its own."""
 
 import contextlib
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from decimal import Decimal
-from typing import NamedTuple, TypeAlias, TypedDict
+from typing import Any, NamedTuple, TypeAlias, TypedDict
 
 from eshuf.api import Api
+from eshuf.arguments import dataset_names
 from eshuf.errors import NotFoundError, RefusedError
 from eshuf.match import Fields, Match, agreed, digests_in, is_pattern, request_key, require_own
-from eshuf.series import Series
+from eshuf.series import Omitted, Series
 from eshuf.submitting import as_json, hash_of, union
 
 _FORESEEN_MAX = 10_000  # Epochs, for a function that has no last one.
@@ -40,6 +41,8 @@ class _Plan(NamedTuple):
 class PhasedSeries(Series):
     """An epoch's request depends on no job, so all ranks and any resumed run agree."""
 
+    _changes_mixture = True
+
     def __init__(
         self,
         api: Api,
@@ -49,18 +52,13 @@ class PhasedSeries(Series):
         mixtures: Mixtures,
     ) -> None:
         self._mixtures = mixtures
-        self._excluded: dict[str, list[int]] = fields.get("exclude") or {}
         self._phases: list[Fields] = []  # For the epochs from 0 on. So is the next.
         self._plans: list[_Plan] = []
         self._given: dict[str, list[str]] = {}  # By pattern. So is the next.
         self._found: dict[str, list[str]] = {}
-        self._jobs: dict[str, int] = {}  # With their epochs' numbers.
         self._awaited: set[str] = set()  # Excluded names that a later epoch has.
-        self._knows_earlier_jobs = False
-        self._resumed: Match = {}
-        self._first: int | None = None  # The epoch that this process began with.
         self._must_have_matched = match is not None
-        super().__init__(api, post, fields | {"exclude": None}, match)
+        super().__init__(api, post, fields, match)
 
     def __getstate__(self) -> Fields:
         """A loader's worker submits only epochs that are planned, and cannot pickle a lambda."""
@@ -73,9 +71,6 @@ class PhasedSeries(Series):
     def _fits(self, match: Match) -> bool:
         return bool(match["request"] == self._key)
 
-    def _omits(self) -> bool:
-        return bool(self._excluded) or super()._omits()
-
     def _begin(self, match: Match | None) -> None:
         self._fields = self._request
         if match:
@@ -84,56 +79,36 @@ class PhasedSeries(Series):
     def pin(self, match: Match) -> None:
         require_own(match, {"request": self._key})
         self._given, self._plans = match["patterns"], []
-        self._digests, self._resumed = dict(match["digests"]), match
+        self._recall(match)
 
-    def match_of(self, number: int) -> tuple[Match, bool]:
-        self._first = number if self._first is None else self._first
-        plan = self._plan_of(number)
-        match = plan.match | {"excluded": self._hashes(plan), "earlier": self._earlier(plan)}
-        # Also of the datasets that only a later epoch has.
-        listed = {name: self._digests[name] for name in self._excluded if name in self._digests}
-        match["digests"] = listed | match["digests"]
+    def _matched(self, number: int) -> tuple[Match, bool]:
+        match = self._plan_of(number).match
+        if self._holds_out_by_place():
+            for name in self._foreseen_names():
+                self._note(name)
         return match, not match["patterns"].keys() <= self._given.keys()
 
-    def _hashes(self, plan: _Plan) -> Fields:
-        return {digest: hash_of(x) for digest, x in self._excluded_by_digest(plan).items() if x}
+    def _note(self, name: str) -> None:
+        """The run must not take other records under this name than it has now, if it has any."""
+        if name not in self._digests:
+            with contextlib.suppress(NotFoundError):
+                found = digests_in(self._post(self._preview_as_matched(name)))
+                self._digests = found | self._digests
 
-    def _earlier(self, plan: _Plan) -> list[Fields]:
-        """The other exclusions that the run has had. It had shuffled one epoch ahead."""
-        earlier, before = list(self._resumed.get("earlier", ())), self._resumed.get("excluded")
-        if before not in (None, self._hashes(plan)):
-            earlier.append({"excluded": before, "last": (self._first or 0) + 1})
-        return earlier
+    def _foreseen_names(self) -> set[str]:
+        """A function is not asked ahead, since its answer may depend on how the run goes."""
+        known: Iterable[Mapping[str, Any]] = self._phases
+        if not callable(given := self._mixtures):
+            known = given.values() if isinstance(given, Mapping) else given
+        named = (x["datasets"] for x in known if isinstance(x, Mapping) and "datasets" in x)
+        return set(self.names).union(*map(dataset_names, named))
 
-    def submit(self, number: int) -> str:
-        job = super().submit(number)
-        self._jobs[job] = number
-        return job
+    def _preview(self, number: int) -> Fields:
+        return self._plan_of(number).preview
 
-    def spent(self, number: int) -> list[str]:
-        """The cluster counts each mixture's epochs separately, so it would keep these for good."""
-        if self._fields.get("keep_last") is None:
-            return []
-        # Jobs with earlier exclusions may have the numbers of this process's first epochs.
-        lasts = [each["last"] for each in self._earlier(self._plan_of(number))]
-        if not self._knows_earlier_jobs or number - 1 <= max(lasts, default=-2):
-            self._jobs |= {x["job"]: x["epoch"] for x in self._listed() if self._is_own(x, number)}
-            self._knows_earlier_jobs = True
-        earlier = sorted({each for each in self._jobs.values() if each < number}, reverse=True)
-        numbers = set(earlier[self._fields["keep_last"] - 1 :])
-        spent = [job for job, each in self._jobs.items() if each in numbers]
-        self._jobs = {job: each for job, each in self._jobs.items() if each not in numbers}
-        return spent
-
-    def _is_own(self, job: Fields, number: int) -> bool:
-        """Whether the job is one of this run's epochs before `number`."""
-        if job["epoch"] >= number or job.get("keep_last") != self._fields["keep_last"]:
-            return False
-        plan = self._plan_of(job["epoch"])
-        earlier = [x["excluded"] for x in self._earlier(plan) if job["epoch"] <= x["last"]]
-        digests = plan.preview["dataset_digests"]
-        omitted = ([*map(each.get, digests)] for each in [self._hashes(plan), *earlier])
-        return self._is_like(job, plan.preview, *omitted)
+    def _omitted(self, number: int) -> Omitted:
+        lists = self._excluded_by_digest(self._plan_of(number))
+        return {digest: hash_of(numbers) for digest, numbers in lists.items() if numbers}
 
     def _fields_for(self, number: int) -> Fields:
         plan = self._plan_of(number)
@@ -200,9 +175,8 @@ class PhasedSeries(Series):
     def _excluded_by_digest(self, plan: _Plan) -> dict[str, list[int]]:
         by_digest: dict[str | None, list[list[int]]] = {}
         for name, numbers in self._excluded.items():
-            if name not in self._digests and not is_pattern(name):
-                with contextlib.suppress(NotFoundError):
-                    self._post_checked(_preview_of(name))
+            if not is_pattern(name):
+                self._note(name)
             digest = self._digests.get(name)
             if digest not in plan.match["digests"].values() and not self._may_come(name):
                 raise RefusedError(
@@ -221,10 +195,13 @@ class PhasedSeries(Series):
     def _has(self, named: str, name: str) -> bool:
         if name not in self._digests:
             return named == name and not is_pattern(name)
-        request = _preview_of(named) | {"matches": self._found | self._given}
         with contextlib.suppress(NotFoundError):
-            return self._digests[name] in self._post(request)["dataset_digests"]
+            preview = self._post(self._preview_as_matched(named))
+            return self._digests[name] in preview["dataset_digests"]
         return False
+
+    def _preview_as_matched(self, name: str) -> Fields:
+        return _preview_of(name) | {"matches": self._found | self._given}
 
     def _all_names(self) -> Iterator[str]:
         yield from (seen := set(self.names))

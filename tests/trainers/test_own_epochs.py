@@ -1,10 +1,12 @@
 """A run of `Client.epochs` keeps to its own jobs and datasets."""
 
+import itertools
+
 import pytest
 from plain_epochs import client_of
 
 from eshuf import Client, RefusedError
-from harness import add_team
+from harness import add_team, wait_until
 
 RECORDS = b"".join(b"%099d\n" % number for number in range(1000))  # 100 kB
 
@@ -17,7 +19,7 @@ def team(cluster, name):
 
 @pytest.fixture
 def client(cluster, team):
-    return Client(cluster.url, team.token)
+    return Client(cluster.url, team.token, patience_seconds=60)
 
 
 @pytest.mark.parametrize("other", ["exclusions", "fork"])
@@ -39,6 +41,28 @@ def test_a_run_with_exclusions_removes_its_own_epochs_at_its_quota(cluster, team
     cluster.run("team", "set", team.name, "--max-stored", "450kB")
     assert len([*client.epochs("web", range(4), exclude={"web": [3]}, **run)]) == 4
     assert kept.status()["state"] == "committed"
+
+
+@pytest.mark.parametrize("before", [{}, {"web": [3]}], ids=["the first", "one more"])
+@pytest.mark.parametrize("quota", ["350kB", "1GB"])
+def test_a_run_removes_its_epochs_from_before_a_takedown(cluster, team, client, before, quota):
+    """It stops in epoch 1, and has shuffled epoch 2 ahead if there was room."""
+    cluster.run("team", "set", team.name, "--max-stored", quota)
+    run = {"seed": 1, "keep_last": 2}
+    _, last = itertools.islice(client.epochs("web", range(5), exclude=before, **run), 2)
+    rest = client.epochs("web", range(2, 5), exclude={"web": [3, 5]}, match=last.match, **run)
+    assert [*map(len, rest)] == [998] * 3
+    wait_until(lambda: len(team.json("jobs")["jobs"]) <= 2, "two epochs are left")
+    assert {job["epoch"] for job in team.json("jobs")["jobs"]} == {3, 4}
+
+
+@pytest.mark.parametrize("options", [{}, {"mixture": [{}] * 2}], ids=["plain", "phases"])
+def test_an_epoch_takes_the_room_of_its_twin_from_before_a_takedown(cluster, team, client, options):
+    cluster.run("team", "set", team.name, "--max-stored", "350kB")
+    run = options | {"seed": 1, "keep_last": 2}
+    match = next(client.epochs("web", range(2), **run)).match
+    assert len(team.json("jobs")["jobs"]) == 2
+    assert len(next(client.epochs("web", [1], exclude={"web": [3]}, match=match, **run))) == 999
 
 
 def test_an_administrators_run_leaves_other_teams_epochs_alone(cluster, team, client, name):

@@ -1,0 +1,94 @@
+"""A run's match refuses a changed dataset just if that would bring back records."""
+
+import json
+
+import pytest
+from plain_epochs import client_of
+
+from eshuf import RefusedError
+
+RECORDS = b"".join(b"web %d\n" % i for i in range(100))
+BY_PLACE = {"holdout": 0.1, "holdout_by": "position"}
+
+
+@pytest.fixture
+def web(cluster, name):
+    cluster.run("dataset", "add", f"{name}-web", "-", input=RECORDS)
+    return f"{name}-web"
+
+
+@pytest.fixture
+def code(cluster, name):
+    cluster.run("dataset", "add", f"{name}-code", "-", input=RECORDS.replace(b"web", b"code"))
+    return f"{name}-code"
+
+
+@pytest.fixture
+def epochs(cluster):
+    return lambda *given, **options: client_of(cluster).epochs(*given, seed=1, **options)
+
+
+@pytest.fixture
+def reload_web(cluster, web):
+    def reload(records=b"one more\n" + RECORDS):
+        cluster.run("dataset", "rm", web)
+        cluster.run("dataset", "add", web, "-", input=records)
+
+    return reload
+
+
+def match_of(run):
+    return json.loads(json.dumps(next(run).match))
+
+
+def assert_refused(run):
+    with pytest.raises(RefusedError, match="web was replaced"):
+        next(run)
+
+
+@pytest.mark.parametrize("between", [{}, {"repeat": [2]}, {"mixture": [{}] * 3}], ids=str)
+@pytest.mark.parametrize("left_out", ["by name", "by team and name", "by a holdout"])
+def test_it_outlasts_stages_without_the_dataset(epochs, web, code, reload_web, between, left_out):
+    def without_some(name):
+        return BY_PLACE if "holdout" in left_out else {"exclude": {name: [3]}}
+
+    match = match_of(epochs(web, [0], **without_some(web)))
+    for number in 1, 2:  # The second is a resume.
+        match = match_of(epochs(code, [number], match=match, **between))
+    last = f"admin/{web}" if "team" in left_out else web
+    assert len(next(epochs([last, code], [3], match=match, **without_some(last)))) < 200
+    reload_web()
+    assert_refused(epochs([last, code], [3], match=match, **without_some(last)))
+
+
+@pytest.mark.parametrize("named_by", ["the run", "a list", "a dict", "a pattern"])
+def test_it_covers_a_holdout_of_a_later_epoch(epochs, web, code, reload_web, named_by):
+    phases = [{"datasets": [code]}, {"datasets": f"{web}*" if "pattern" in named_by else web}]
+    mixture = {"the run": phases.__getitem__, "a dict": dict(enumerate(phases))}
+    options = BY_PLACE | {"mixture": mixture.get(named_by, phases)}
+    datasets = [web, code] if named_by == "the run" else code
+    match = match_of(epochs(datasets, [0], **options))
+    reload_web()
+    assert_refused(epochs(datasets, [1], match=match, **options))
+
+
+def test_a_later_epochs_dataset_may_be_loaded_again_as_it_was(epochs, web, code, reload_web):
+    run = epochs(code, range(3), mixture=[{}, {}, {"datasets": [web]}], **BY_PLACE)
+    next(run)
+    reload_web(RECORDS)
+    assert [epoch.number for epoch in run] == [1, 2]
+
+
+def test_a_later_epochs_dataset_may_be_loaded_without_its_takedown(epochs, web, code, reload_web):
+    mixture = [{}, {"datasets": [web]}]
+    match = match_of(epochs(code, [0], exclude={web: [0]}, mixture=mixture))
+    reload_web(b"good\n")
+    assert list(next(epochs(code, [1], match=match, mixture=mixture))) == [b"good\n"]
+
+
+def test_a_plain_run_may_take_new_data_and_then_exclude_from_it(epochs, web, reload_web):
+    stale = match_of(epochs(web, [0], keep_last=2))
+    reload_web()
+    match = match_of(epochs(web, [1], keep_last=2, match=stale))
+    assert len(next(epochs(web, [2], keep_last=2, match=match, exclude={web: [3]}))) == 100
+    assert_refused(epochs(web, [2], keep_last=2, match=stale, exclude={web: [3]}))
