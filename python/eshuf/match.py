@@ -35,9 +35,15 @@ def digests_in(preview: Fields) -> dict[str, str]:
     return dict(zip(preview["datasets"], preview.get("dataset_digests", ()), strict=False))
 
 
+def spellings(name: str, preview: Fields) -> set[str]:
+    """A team may name its own datasets with its name or without."""
+    own = f"{preview['team']}/"
+    return {name.removeprefix(own), own + name.removeprefix(own)}
+
+
 def require_same_records(digests: dict[str, str], preview: Fields) -> None:
     for name, digest in digests_in(preview).items():
-        if digests.get(name, digest) != digest:
+        if any(digests.get(each, digest) != digest for each in spellings(name, preview)):
             raise RefusedError(
                 f"dataset {name} was replaced during this run, and has other records, so what the "
                 "run excluded or used would come again. Put the earlier data back, give the new "

@@ -19,6 +19,7 @@ from eshuf.match import (
     pinned,
     plain_match,
     require_same_records,
+    spellings,
 )
 from eshuf.submitting import hash_of, union
 
@@ -127,10 +128,9 @@ class Series:
 
     def _omitted(self, number: int) -> Omitted:
         preview, omitted = self._preview(number), {}
-        own = f"{preview['team']}/"
         for name, digest in digests_in(preview).items():
-            names = name.removeprefix(own), own + name.removeprefix(own)
-            if numbers := union(*(self._excluded[x] for x in names if x in self._excluded)):
+            listed = spellings(name, preview) & self._excluded.keys()
+            if numbers := union(*(self._excluded[each] for each in listed)):
                 omitted[digest] = hash_of(numbers)
         return omitted
 
