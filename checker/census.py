@@ -13,8 +13,8 @@ COPIES = 2  # The default of --copies.
 
 
 class _Census:
-    def __init__(self, claim: Event, looks: list[Event], *, has_flipped_bits: bool) -> None:
-        """Nobody knows of a flipped bit until it is read, so then a copy counts by its name."""
+    def __init__(self, claim: Event, looks: list[Event], flipped: set[str]) -> None:
+        """Nobody knows of a flipped bit until it is read, so the `flipped` files count as sound."""
         self.claim = claim
         self.begin, self.end = min(x.begin for x in looks), max(x.end for x in looks)
         self._apart_by = ["machine", "rack"] if claim.sent["after"] == "healing" else ["machine"]
@@ -22,11 +22,12 @@ class _Census:
         self._disks = [disk for worker, disk in found if worker not in claim.got["draining"]]
         self._holders: dict[str, dict[tuple[str, int], list[Disk]]] = defaultdict(dict)
         most: Counter[str] = Counter()
-        for disk in self._disks if has_flipped_bits else []:
+        for disk in self._disks:
             most |= Counter(disk["blobs"])
         for disk in self._disks:
             for blob, own in disk["blobs"].items():
-                (owner, name), records = blob.split("/"), max(own, most[blob])
+                owner, name = blob.split("/")
+                records = most[blob] if f"{disk['folder']}/blobs/{blob}" in flipped else own
                 self._holders[owner].setdefault((name, records), []).append(disk)
 
     def blobs_with(self, copies: int, owner: str) -> list[tuple[str, int]]:
@@ -59,10 +60,10 @@ class _Census:
 
 def _censuses(history: History) -> Iterator[_Census]:
     until = NEVER
-    has_flipped_bits = any("bits flipped" in x.sent.values() for x in history.of("fault"))
+    flipped = {path for flip in history.of("flip") for path in flip.sent["files"]}
     for claim in reversed([event for event in history.of("census") if event.ok]):
         if looks := [x for x in history.of("look") if claim.begin <= x.begin < until]:
-            yield _Census(claim, looks, has_flipped_bits=has_flipped_bits)
+            yield _Census(claim, looks, flipped)
         until = claim.begin
 
 

@@ -9,7 +9,17 @@ from checker.history import FINAL_STATES
 
 RECENT_S = 2
 SEARCH_S = 20  # How long the search for moved data may usually take after a restore.
-_NO_REQUESTS = ("fault", "loss", "calm", "disk", "look", "log", "change-source", "mend-source")
+_NO_REQUESTS = (
+    "fault",
+    "flip",
+    "loss",
+    "calm",
+    "disk",
+    "look",
+    "log",
+    "change-source",
+    "mend-source",
+)
 
 
 def _is_mixed(job: Job) -> bool:

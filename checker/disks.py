@@ -14,7 +14,8 @@ BLOB_END = struct.Struct("<Q8x")  # It begins with the size of the contents.
 SIZE = struct.Struct("<I")
 FLOCK = struct.Struct("hhqqi4x")
 
-Disk = dict[str, Any]  # machine, rack, and blobs: for each OWNER/NAME, a block's records or 0.
+# folder, machine, rack, and blobs: for each OWNER/NAME, a block's records or 0.
+Disk = dict[str, Any]
 
 
 def look(nodes: Sequence[Path], pause_s: float = 0) -> dict[str, Disk]:
@@ -38,7 +39,12 @@ def _read(nodes: Sequence[Path]) -> dict[str, Disk]:
             machine = folder.name if settings["local"] else settings["machine"]
             worker = (folder / "identity").read_bytes()[7::-1].hex()
             rack = settings.get("rack") or machine
-            disks[worker] = {"machine": machine, "rack": rack, "blobs": _blobs(folder)}
+            disks[worker] = {
+                "folder": str(folder),
+                "machine": machine,
+                "rack": rack,
+                "blobs": _blobs(folder),
+            }
     return disks
 
 

@@ -90,6 +90,9 @@ class Recorder:
         sent = {"name": name, "clock_error_s": clock_error_s}
         self.add(Event("fault", "", begin, begin, sent=sent))
 
+    def note_flipped_bits(self, files: Iterable[Path | str]) -> None:
+        self.add(Event("flip", "", now(), now(), sent={"files": [*map(str, files)]}))
+
 
 def load(paths: Iterable[Path]) -> list[Event]:
     lines = (line for path in paths for line in path.read_text().splitlines())

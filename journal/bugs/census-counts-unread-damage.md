@@ -6,6 +6,8 @@
 
 **Cause.** Nothing had read that copy yet, and scrubbing takes far longer than the test.
 
-**Fix.** After that fault, a copy counts by its name, if a sound one gives the block's records.
+**Fix.** The history names the files whose bits were flipped. Such a copy counts by its name, if a sound one gives the block's records.
 
-**Test.** The recorded history of that run has no violation now.
+**What failed.** The first fix excused every file on every disk after that fault. A reviewer (a model) noticed it.
+
+**Test.** `test_a_harmed_copy_is_not_counted`.

@@ -23,6 +23,7 @@ from harness import PATIENCE_S
     ids=["block deleted", "block cut short", "segment deleted"],
 )
 def test_a_harmed_copy_is_not_counted(start_cluster, tmp_path, pattern, harm, lack):
+    """Only a flipped bit in that very file excuses its damage, and nothing its absence."""
     cluster = start_cluster(workers=2, coordinators=1)
     recorder, patience = history.Recorder(tmp_path / "history.jsonl"), Patience()
     patience.allow(PATIENCE_S)
@@ -32,16 +33,25 @@ def test_a_harmed_copy_is_not_counted(start_cluster, tmp_path, pattern, harm, la
     request = {"datasets": ["d"], "seed": "1", "epoch": 0, "shards": 1}
     job = patience.until_ok(lambda: session.submit(request)).job
 
+    harmed = []
+
+    def lacks():
+        return [x.what for x in census.violations(History(history.load([recorder.path])))]
+
     def lacks_after(strike):
         administrator.begin_census("healing")
         patience.until_all_copies(session, job)
         cluster.coordinators[0].pause()
-        for path in cluster.workers[0].dir.glob(f"blobs/*/{pattern}"):
+        harmed[:] = cluster.workers[0].dir.glob(f"blobs/*/{pattern}")
+        for path in harmed:
             strike(path)
         administrator.look([cluster.folder])
         cluster.coordinators[0].resume()
-        return [x.what for x in census.violations(History(history.load([recorder.path])))]
+        return lacks()
 
     assert lacks_after(lambda _: None) == []
+    recorder.note_flipped_bits(cluster.workers[1].dir.glob("blobs/*/*"))
     (found,) = lacks_after(harm)
     assert lack in found
+    recorder.note_flipped_bits(harmed)
+    assert lacks() == ([found] if harm is os.unlink else [])

@@ -141,7 +141,7 @@ def census(changes, after="healing", draining=(), racks="abcde"):
     disks = {}
     for machine, rack in zip("abcde", racks, strict=True):
         blobs = {x: records.get(x[:-2], 0) for x, its in holders.items() if machine in its}
-        disks[machine] = {"machine": machine, "rack": rack, "blobs": blobs}
+        disks[machine] = {"folder": machine, "machine": machine, "rack": rack, "blobs": blobs}
     got = {"datasets": {"t/d": "1"}, "draining": draining}
     return {
         "census": event(20.6, "census", job="", team="", sent={"after": after}, got=got),

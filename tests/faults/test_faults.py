@@ -138,7 +138,9 @@ def test_bits_flipped_on_disk(cluster, tmp_path):
 
     def flip_and_count():
         trial.strike("bits flipped")
-        for path in blobs(*(worker.dir for worker in cluster.workers[:2])):
+        paths = blobs(*(worker.dir for worker in cluster.workers[:2]))
+        trial.recorder.note_flipped_bits(paths)
+        for path in paths:
             with contextlib.suppress(FileNotFoundError), open(path, "r+b") as file:  # noqa: PTH123
                 at = draw.randrange(os.fstat(file.fileno()).st_size)
                 flipped = os.pread(file.fileno(), 1, at)[0] ^ (1 << draw.randrange(8))

@@ -1,6 +1,7 @@
 """Runs the checker's load during a test's faults, and checks its history afterwards."""
 
 import contextlib
+import itertools
 import json
 import os
 import time
@@ -55,16 +56,20 @@ class Trial:
     def go_on_without_loads(self):
         """A team whose load waits submits nothing, so this gives each a job that must commit."""
 
-        def commit(team):
+        def steps(team):
             request = {"datasets": team.datasets[:1], "seed": "own", "epoch": 0, "shards": 3}
-            job = wait_until(lambda: team.session.submit(request).job, "a job is accepted")
-            status = partial(team.session.status, job, wait_seconds=1)
-            wait_until(lambda: status().got.get("state") == "committed", "it commits")
-            wait_until(lambda: team.session.cat(job).ok, "it is read")
-            team.patience.until_answered(partial(team.session.remove, job))
+            while not (job := team.session.submit(request).job):
+                yield False
+            while team.session.status(job, wait_seconds=1).got.get("state") != "committed":
+                yield False
+            while not team.session.cat(job).ok:
+                yield False
+            jobs.append((team, job))
 
-        for team in self.teams:
-            commit(team)
+        jobs, work = [], itertools.chain.from_iterable(map(steps, self.teams))
+        wait_until(lambda: next(work, True), "each team's job has committed and is read")
+        for team, job in jobs:
+            team.patience.until_answered(partial(team.session.remove, job))
 
     def count_copies(self, after):
         """All datasets must have theirs at this moment."""
