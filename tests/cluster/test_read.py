@@ -41,6 +41,14 @@ def test_cat_fails_when_its_output_does(cluster, epoch):
         assert "No space" in cluster.fail("cat", epoch.job, stdout=full)
 
 
+def test_get_does_not_abort_if_it_runs_out_of_descriptors(cluster, epoch, tmp_path):
+    """With some limits it waits for one, as for a worker."""
+    for most in range(12, 36, 2):
+        under = ["timeout", "1", "prlimit", f"--nofile={most}"]
+        result = cluster.attempt("get", epoch.job, "-o", tmp_path / str(most), under=under)
+        assert result.returncode in (0, 1, 124), result.stderr
+
+
 @pytest.mark.sanitized
 @pytest.mark.parametrize("compress", [(), ("--compress", "zstd")], ids=["plain", "zstd"])
 def test_get_and_export_write_the_folder_that_shuffle_does(

@@ -245,3 +245,12 @@ def test_a_pipe_may_be_larger_than_the_least_memory(eshuf, tmp_path):
     command = ["shuffle", "-", "-o", tmp_path / "out", "--seed=1", "--memory=32MB"]
     assert peak_rss_bytes(eshuf, tmp_path, *command, input=b"".join(records)) <= 32e6
     assert take_crc(tmp_path / "out") == zlib.crc32(b"".join(reference.shuffle(records, 1)))
+
+
+def test_a_marker_of_very_many_files_is_read_within_the_memory(eshuf, tmp_path):
+    names = [f"part-{n:05}-tid-71-{'5e1f' * 15}-c000.txt" for n in range(100_000)]
+    marker = {"added": names[:50_000], "removed": names[50_000:]}
+    write_records(tmp_path / "in/_committed_71", [json.dumps(marker).encode()])
+    write_records(tmp_path / "in" / names[0], [b"1\n"])
+    command = ["shuffle", tmp_path / "in", "-o", tmp_path / "out", "--memory=32MB"]
+    assert peak_rss_bytes(eshuf, tmp_path, *command) <= 32e6

@@ -38,13 +38,19 @@ std::set<std::string> NamesIn(const nlohmann::json& list) {
   return names;
 }
 
-Commits CommitsIn(const std::string& folder, const std::set<std::string>& all) {
+// A marker may list far more files than were given, and those are not kept.
+Commits CommitsIn(const std::string& folder, const std::set<std::string>& all,
+                  const std::set<std::string>& given) {
+  const auto keeps = [&](int, nlohmann::json::parse_event_t event, const nlohmann::json& value) {
+    return event != nlohmann::json::parse_event_t::value ||
+           (value.is_string() && given.contains(DecodedName(value.get<std::string>())));
+  };
   constexpr std::string_view kPrefix = "_committed_";
   Commits commits;
   for (const std::string& name : all) {
     if (!name.starts_with(kPrefix)) continue;
-    const auto marker = nlohmann::json::parse(ReadFile(JoinPath(folder, name)).value_or(""),
-                                              nullptr, /*allow_exceptions=*/false);
+    const auto marker = nlohmann::json::parse(ReadFile(JoinPath(folder, name)).value_or(""), keeps,
+                                              /*allow_exceptions=*/false);
     if (marker.contains("added"))
       commits.added[name.substr(kPrefix.size())] = NamesIn(marker["added"]);
     if (marker.contains("removed")) commits.removed.merge(NamesIn(marker["removed"]));
@@ -54,7 +60,7 @@ Commits CommitsIn(const std::string& folder, const std::set<std::string>& all) {
 
 void CheckFolder(const std::string& folder, std::span<const std::string> given) {
   const auto all = NamesIfAllowed(folder).value_or(std::set<std::string>());
-  const Commits commits = CommitsIn(folder, all);
+  const Commits commits = CommitsIn(folder, all, NamesIn(given));
   for (const std::string& name : given) {
     const std::string write = WriteOf(name);
     const auto added = commits.added.find(write);  // A task's failed attempt is not among them.

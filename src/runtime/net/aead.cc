@@ -12,11 +12,13 @@ namespace {
 
 using Cipher = std::unique_ptr<gcry_cipher_handle, decltype(&gcry_cipher_close)>;
 
+// This opens a file, and aborts if no descriptor is free. So it comes before main.
+const bool kStarted =
+    gcry_check_version(nullptr) != nullptr && gcry_control(GCRYCTL_INITIALIZATION_FINISHED, 0) == 0;
+
 Cipher NewCipher() {
-  static const bool started = gcry_check_version(nullptr) != nullptr &&
-                              gcry_control(GCRYCTL_INITIALIZATION_FINISHED, 0) == 0;
   gcry_cipher_hd_t cipher = nullptr;
-  CHECK(started && gcry_cipher_open(&cipher, GCRY_CIPHER_AES128, GCRY_CIPHER_MODE_OCB, 0) == 0);
+  CHECK(kStarted && gcry_cipher_open(&cipher, GCRY_CIPHER_AES128, GCRY_CIPHER_MODE_OCB, 0) == 0);
   return {cipher, gcry_cipher_close};
 }
 
