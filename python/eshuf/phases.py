@@ -8,7 +8,16 @@ from typing import Any, NamedTuple, TypeAlias, TypedDict
 from eshuf.api import Api
 from eshuf.arguments import dataset_names
 from eshuf.errors import NotFoundError, RefusedError
-from eshuf.match import Fields, Match, agreed, digests_in, is_pattern, request_key, require_own
+from eshuf.match import (
+    Fields,
+    Match,
+    agreed,
+    digests_in,
+    is_pattern,
+    request_key,
+    require_own,
+    require_same_records,
+)
 from eshuf.series import Omitted, Series
 from eshuf.submitting import as_json, hash_of, union
 
@@ -134,6 +143,8 @@ class PhasedSeries(Series):
         if matches := {pattern: self._names_for(pattern) for pattern in patterns}:
             fields["matches"] = matches
         preview = self._post_checked(fields | {"dry_run": True})
+        if is_past:  # An earlier stage may have read it, and later epochs go on after that.
+            require_same_records(self._noted, preview)
         ends, fields["consumed"] = dict(last.ends), []
         for digest, source in zip(preview["dataset_digests"], preview["sources"], strict=True):
             start = last.ends.get(digest, Decimal(0))

@@ -92,3 +92,12 @@ def test_a_plain_run_may_take_new_data_and_then_exclude_from_it(epochs, web, rel
     match = match_of(epochs(web, [1], keep_last=2, match=stale))
     assert len(next(epochs(web, [2], keep_last=2, match=match, exclude={web: [3]}))) == 100
     assert_refused(epochs(web, [2], keep_last=2, match=stale, exclude={web: [3]}))
+
+
+@pytest.mark.parametrize("before", [{"repeat": [0.5]}, {"mixture": [{"repeat": [0.5]}]}], ids=str)
+def test_a_mixture_does_not_go_on_in_a_changed_dataset(epochs, web, code, reload_web, before):
+    match = match_of(epochs(web, [0], **before))
+    mixture = [{"datasets": [web], "repeat": [0.5]}, {"repeat": [0.5, 1]}]
+    assert len(next(epochs([web, code], [1], mixture=mixture, match=match))) < 200
+    reload_web()
+    assert_refused(epochs([web, code], [1], mixture=mixture, match=match))
