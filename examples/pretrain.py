@@ -73,10 +73,11 @@ def pretrain(args: argparse.Namespace) -> None:
         model.load_state_dict(saved["model"])
         optimizer.load_state_dict(saved["optimizer"])
     step, checksum, resumes = saved["step"], saved["checksum"], saved["job"] == args.job
-    carry, first_step = (
-        (saved["carry"], saved["first_step"]) if resumes else (saved["next_carry"], step)
-    )
-    sequences = client.job(args.job).wait().sequences(LENGTH, carry)
+    epoch = client.job(args.job).wait()
+    is_taken_down = epoch.sequences(LENGTH, saved["next_carry"]).is_carry_excluded
+    next_carry = [] if is_taken_down else saved["next_carry"]
+    carry, first_step = (saved["carry"], saved["first_step"]) if resumes else (next_carry, step)
+    sequences = epoch.sequences(LENGTH, carry)
     loader = EpochLoader(EpochDataset(sequences, GLOBAL_BATCH_SIZE, tail="drop"))
     loader.set_epoch(0)  # So that a finished run resumes at its end.
     if resumes:
@@ -84,6 +85,7 @@ def pretrain(args: argparse.Namespace) -> None:
     replicated, first = DistributedDataParallel(model), dist.get_rank() == 0
     if first:
         print(f"{dist.get_world_size()} ranks start after step {step}", flush=True)
+        print(f"this job began with a carry of {len(carry)} tokens", flush=True)
 
     def checkpoint() -> int:
         stop = sequences.stop_at((step - first_step) * GLOBAL_BATCH_SIZE)

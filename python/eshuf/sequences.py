@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from eshuf.epoch import Epoch
+from eshuf.errors import RefusedError
 from eshuf.lookup import Lookup
 from eshuf.runs import Runs
 from eshuf.samples import Derived
@@ -84,6 +85,10 @@ class Sequences(Derived):
         return self.tokens - len(self) * self.length
 
     @property
+    def is_carry_excluded(self) -> bool:
+        return len(self._carry) > 0 and self.epoch.excludes_carry
+
+    @property
     def digest(self) -> str:
         return f"{self.epoch.digest} in sequences of {self.length}{self._after}"
 
@@ -151,6 +156,10 @@ class Sequences(Derived):
     def read_batches(self, runs: Runs, size: int) -> Iterator[TokenBatch]:
         """As `Epoch.read_batches`. If the runs have gaps, each must be a batch."""
         length = self.length
+        if runs.next_from(runs.begin) * length < len(self._carry) and self.is_carry_excluded:
+            raise RefusedError(
+                "the carry is the rest of a document that this epoch excludes. Leave it out"
+            )
         read = _after([self._carry, np.zeros(len(self._carry), np.bool_)], self.epoch.read_tokens)
         for number, (ids, starts) in self._read(read, runs, size):
             yield TokenBatch(

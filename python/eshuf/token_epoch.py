@@ -1,5 +1,7 @@
 """An epoch whose records are documents of tokens. End to end, they are one stream of tokens."""
 
+import json
+import math
 from abc import abstractmethod
 from collections.abc import Iterator
 from functools import cached_property
@@ -29,6 +31,25 @@ class TokenEpoch(Epoch):
 
     def decode(self, record: bytes) -> NDArray[Any]:
         return np.frombuffer(bytearray(record), self.dtype)
+
+    @cached_property
+    def excludes_carry(self) -> bool:
+        """Whether the document in which the run last stopped is among the excluded ones."""
+        mix = json.loads(self._request).get("mix", {})
+        sources = [*mix.get("sources", ()), *mix.get("resting", ())]
+        stops = [(n, stop) for n, source in enumerate(sources) for stop in source.get("stops", ())]
+        last = max((stop["epoch"] for _, stop in stops), default=None)
+        for n, stop in stops:
+            number, records = stop["last_number"] - stop["first_number"], sources[n]["records"]
+            if stop["epoch"] == last and 0 <= number < math.ceil(stop["span"]) * records:
+                excluded = sources[n].get("excluded", [])
+                if isinstance(excluded, list):
+                    return number % records in excluded
+                return self._is_in_long_list(n, number % records)
+        return False
+
+    def _is_in_long_list(self, source: int, record: int) -> bool:
+        return bool(json.loads(self._ask_job(f"/exclusions/{source}/{record}"))["excluded"])
 
     @abstractmethod
     def read_tokens(self, runs: Runs) -> Iterator[Tokens]:

@@ -15,6 +15,10 @@ _MEGATRON_HEADER_BYTES = 34
 
 
 class TokenFolderEpoch(TokenEpoch, FolderEpoch):
+    def _is_in_long_list(self, source: int, record: int) -> bool:
+        """A folder has only the list's hash."""
+        return False
+
     def read_tokens(self, runs: Runs) -> Iterator[Tokens]:
         width = self.dtype.itemsize
         firsts = [0, *accumulate(shard.bytes // width for shard in self.shards)]

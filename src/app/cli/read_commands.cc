@@ -38,6 +38,7 @@ struct ReadArguments {
   std::optional<std::string> shard;
   std::string position;
   std::optional<uint64_t> sequence_length;
+  std::optional<uint64_t> carry;
   std::optional<std::string> part;
   uint32_t seconds = 24 * 3600;
   uint32_t patience_seconds = kReadPatienceDefault / 1s;
@@ -213,6 +214,25 @@ void PrintOrigins(const nlohmann::json& origins) {
   PrintTable(rows);
 }
 
+bool FollowsAStop(const pb::Mixture& mix) {
+  const auto has_stops = [](const pb::Mixture::Source& source) { return source.stops_size() > 0; };
+  return std::ranges::any_of(mix.sources(), has_stops) ||
+         std::ranges::any_of(mix.resting(), has_stops);
+}
+
+HttpQuery RangeQuery(uint64_t begin, uint64_t end, const ReadArguments& arguments) {
+  std::optional<uint64_t> length = arguments.sequence_length;
+  if (const uint64_t carry = arguments.carry.value_or(0); length && carry > 0) {
+    for (uint64_t* bound : {&begin, &end}) {
+      *bound = std::max(std::min(*bound, UINT64_MAX / *length) * *length, carry) - carry;
+    }
+    length = 1;
+  }
+  HttpQuery query{{"begin", std::to_string(begin)}, {"end", std::to_string(end)}};
+  if (length) query["sequence_length"] = std::to_string(*length);
+  return query;
+}
+
 void LocateRange(const ReadArguments& arguments) {
   const std::string_view range = arguments.position;
   const size_t colon = range.find(':');
@@ -223,11 +243,14 @@ void LocateRange(const ReadArguments& arguments) {
   if (!begin || !end) {
     throw Error(ErrorKind::kInvalid, "'{}' is no range. Write 100:200 for 100 up to 199", range);
   }
-  HttpQuery query{{"begin", std::to_string(*begin)}, {"end", std::to_string(*end)}};
-  if (arguments.sequence_length) {
-    query["sequence_length"] = std::to_string(*arguments.sequence_length);
-  }
+  HttpQuery query = RangeQuery(*begin, *end, arguments);
   Connection cluster;
+  if (arguments.sequence_length && !arguments.carry &&
+      FollowsAStop(FetchManifest(cluster, arguments.job).mix)) {
+    throw Error(ErrorKind::kInvalid,
+                "this job goes on after a stop in mid-epoch, so a carry may have come before its "
+                "tokens. Give the carry's length with --carry, or 0 if there was none");
+  }
   nlohmann::json origins = nlohmann::json::array();
   for (nlohmann::json page = {{"next", 0}}; page.contains("next");) {
     query["from"] = page.at("next").dump();
@@ -330,6 +353,9 @@ void AddReadCommands(CLI::App& app) {
       ->add_option("--sequence-length", arguments->sequence_length,
                    "POSITION counts sequences of so many tokens, and not records")
       ->transform(WholeNumber(1, UINT32_MAX));
+  locate->add_option("--carry", arguments->carry, "So many tokens came before the epoch's own")
+      ->transform(WholeNumber(0, UINT32_MAX))
+      ->needs("--sequence-length");
   locate
       ->add_flag("--exclusions", arguments->as_exclusions,
                  "Print lines of SOURCE:NUMBER, as --exclude takes them")

@@ -7,6 +7,7 @@
 #include "cluster/coordinator/core/fields.h"
 #include "cluster/coordinator/jobs/mix_fields.h"
 #include "cluster/coordinator/jobs/recipes.h"
+#include "records/order/exclusions.h"
 
 namespace eshuf {
 namespace {
@@ -41,6 +42,19 @@ Task<HttpResponse> GetLongLists(CoordinatorContext& coordinator, const ApiCall& 
   co_return response;
 }
 
+// Resting sources are counted after the others.
+Task<HttpResponse> GetExclusion(CoordinatorContext& coordinator, const ApiCall& call) {
+  const StoredJob job = co_await coordinator.catalog.jobs.Find(call.caller, call.arguments[0]);
+  const std::vector<NumberSet> lists = ExcludedOf(
+      job->mix(), co_await GetLists(coordinator.host, coordinator.catalog.meta, job.record));
+  const uint64_t source = ParseWholeNumber(call.arguments[1]).value_or(lists.size());
+  const uint64_t record = ParseWholeNumber(call.arguments[2]).value_or(NumberSet::kEnd);
+  if (source >= lists.size() || record >= NumberSet::kEnd) {
+    throw Error(ErrorKind::kInvalid, "the job's mixture has no such source and record");
+  }
+  co_return JsonResponse({{"excluded", lists[source].From(record, 1) == std::vector{record}}});
+}
+
 Task<HttpResponse> PostPart(CoordinatorContext& coordinator, const ApiCall& call) {
   std::string packed;
   co_await coordinator.host.Offload([&] {
@@ -65,6 +79,7 @@ Task<> ServeMixtures(CoordinatorContext& coordinator, const Presence& presence) 
   Router& router = coordinator.router;
   router.Add("GET", "/v1/jobs/{}/recipe", Access::kRead, coordinator, GetRecipe);
   router.Add("GET", "/v1/jobs/{}/exclusions", Access::kRead, coordinator, GetLongLists);
+  router.Add("GET", "/v1/jobs/{}/exclusions/{}/{}", Access::kRead, coordinator, GetExclusion);
   router.Add("POST", "/v1/exclusions", Access::kWrite, coordinator, PostPart);
   int64_t revision = 0;
   const auto sweep = [&] { return Sweep(coordinator.catalog, presence, revision); };
