@@ -73,20 +73,45 @@ TEST(LoadCopies, ARepairCountsNoCopyOnADrainedWorker) {
     EXPECT_EQ(Play(seed, {.machines = 4}, RepairBesideADrain).violation, "");
 }
 
-Task<> EndAfterADiskHasDied(uint32_t parts, Cluster& cluster, ApiClient& api) {
+using Death = Task<> (*)(Cluster&, size_t machine);
+
+Task<> DiskFails(Cluster& cluster, size_t machine) {
+  ++WorkerOn(cluster, machine).disk.write_bans;
+  ++WorkerOn(cluster, machine).disk.read_failures;
+  co_return;
+}
+
+Task<> DiskFailsSlowly(Cluster& cluster, size_t machine) {
+  ++WorkerOn(cluster, machine).disk.hangs;
+  co_await DiskFails(cluster, machine);
+  co_await cluster.client.Sleep(7s);
+  --WorkerOn(cluster, machine).disk.hangs;
+}
+
+Task<> MachineDies(Cluster& cluster, size_t machine) {
+  Destroy(cluster, machine);
+  co_return;
+}
+
+// After the first part.
+Task<> AddAfter(Death death, uint32_t part, uint32_t parts, Cluster& cluster, ApiClient& api) {
   co_await AddFromPipe(api, 10'000, 0, parts);
   co_await cluster.client.Sleep(21s);
   const size_t dead = HolderOfFirstBlock(cluster);
-  ++WorkerOn(cluster, dead).disk.write_bans;
-  ++WorkerOn(cluster, dead).disk.read_failures;
+  TaskGroup fault(cluster.client);
+  fault.Spawn(death(cluster, dead));
   cluster.machines[dead].present = false;
-  co_await AddFromPipe(api, 10'000, parts - 1, parts);
-  EXPECT_EQ(FewestCopies(cluster), 3);
+  co_await AddFromPipe(api, 10'000, part, parts);
+  EXPECT_EQ(FewestCopies(cluster), 3) << part << '/' << parts;
 }
 
-TEST(LoadCopies, NeitherARepetitionNorALastPartCountsADiskThatHasJustDied) {
-  for (const uint32_t parts : {1, 2})
-    EXPECT_EQ(Play(1, {.machines = 9}, std::bind_front(EndAfterADiskHasDied, parts)).violation, "");
+TEST(LoadCopies, NeitherARepetitionNorALastPartCountsAHolderThatHasJustDied) {
+  for (const Death death : {DiskFails, DiskFailsSlowly, MachineDies}) {
+    for (const auto& [part, parts] : {std::pair(0, 1), {0, 2}, {1, 2}}) {
+      const Script script = std::bind_front(AddAfter, death, part, parts);
+      EXPECT_EQ(Play(1, {.machines = 9}, script).violation, "");
+    }
+  }
 }
 
 }  // namespace

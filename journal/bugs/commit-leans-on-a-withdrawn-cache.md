@@ -12,4 +12,5 @@
 
 **Cost.** One read of the team's record at each commit on a team's cache.
 
-**Still open.** An epoch of `--no-spare` still has one copy, since its number of copies is fixed at its submission. `tests/open/test_open_caches.py` is expected to fail.
+**Then.** An epoch of `--no-spare` still had one copy, since its number of copies was fixed at its submission. The rule for commits now raises that number, which also covers a root
+that is withdrawn while the job runs. The same test shows it. Such an epoch takes the room of all its copies for good. A root that is withdrawn after the commit adds no copies: like a deleted source, `health` names it.

@@ -8,10 +8,10 @@
 
 **Fix.** The holders of a part test their disks before the seal. All workers do so before parts are joined, and before a repeated load is confirmed.
 
-**Tests.** `AilingWorkers.ALoadCountsNoCopyOnADiskThatHasJustDied` and `LoadCopies.NeitherARepetitionNorALastPartCountsADiskThatHasJustDied`.
+**Tests.** `AilingWorkers.ALoadCountsNoCopyOnADiskThatHasJustDied` and `LoadCopies.NeitherARepetitionNorALastPartCountsAHolderThatHasJustDied`.
 
 **Cost.** One call and one small synced write for each of those workers, and up to a second if a disk is busy. A disk that
-hangs, and a worker that has just died, cannot be told from a busy one in that time, and still count.
+hung, and a worker that had just died, [counted until a later fix](seal-ignores-a-refused-call.md).
 
 **What failed.** The fix was once taken back, because three tests of waves then passed their bounds. It had only shifted the simulator's random choices.
 It came back unchanged once the waves were fixed.

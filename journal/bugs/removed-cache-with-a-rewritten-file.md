@@ -1,12 +1,17 @@
-# A removed cache's epoch is lost if its file is written again with the same bytes (open)
+# A removed cache's epoch was lost if its file was written again with the same bytes
 
 **Found by** an independent tester (a model).
 
-**How it shows.** A cache with an epoch is removed, its file gets a new time, and the workers lose their disks. `cat` says that the file has changed.
+**How it showed.** A cache with an epoch is removed, its file gets a new time, and the workers lose their disks. `cat` says that the file has changed.
 Repeating the load makes a new dataset, and mends nothing. A job with the same seed on that dataset makes the same epoch.
 
 **Cause.** Another time counts as proof of another file, although every block is checked against its digests anyway. Only a repeated load records a new time, and none can name a removed cache.
 
-**Not fixed,** and no fix has been tried. Reading again could try any file of the same size.
+**Fix.** When reading again fails, a worker takes the present time or ETag of each file that has kept its size, and reads once more. The digests then judge the records.
+Files in place had the same fault, which the seeded property found as soon as it gave files other times. They are now judged by their size, their blocks' CRCs and the commit's digest.
 
-**Test.** `test_the_same_bytes_at_the_same_path_bring_an_epoch_back` is expected to fail.
+**Tests.** `test_the_same_bytes_at_the_old_path_bring_a_removed_caches_epoch_back`, `test_an_object_with_the_same_bytes_and_another_etag_is_read_again` and `test_every_epoch_outlives_all_workers`.
+
+**Cost.** A file with other bytes of the same size is read by three workers before it counts as lost. `health` reads no file, so it still names one with another time.
+
+**What failed.** With a changed Megatron index, the error at first named only the file of tokens. Asking for each version before the first read would have doubled the requests for small objects.

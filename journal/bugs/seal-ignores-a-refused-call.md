@@ -6,6 +6,15 @@
 
 **Cause.** Only an error of the disk counts, and not a refused connection.
 
-**Fix.** None yet.
+**Fix.** The test no longer gives up after a second. It ends when the worker has passed in the state that its heartbeat shows, or when the roster knows that it is silent,
+has restarted, or has a disk that fails or stalls. That also catches a disk that takes seconds to give its error, and a worker whose restart has not been heard of yet.
 
-**Test.** `tests/open/test_open_dead_holders.py` is expected to fail.
+A repeated part of a dataset that still lacked others counted its copies only at its start. It now counts them at its end too.
+
+**Tests.** `test_a_load_counts_no_holder_that_has_just_died` and `LoadCopies.NeitherARepetitionNorALastPartCountsAHolderThatHasJustDied`.
+
+**Cost.** A load's end waits up to 2.5 s for a worker that has just been paused, and up to 10 s for a disk that has just begun to hang, and then replaces its copies.
+A repeated part waits for healing, as a repeated whole load does.
+
+**What failed.** I first waited for every test, however slow. A client repeats its seal after 8 s, and each repetition begins a new test, so by reading, a disk whose tests take 5 s would hold a load up for minutes.
+So a disk whose last test passed but took over 2 s is waited for only a second. If such a disk dies just then, its copies still count.

@@ -141,7 +141,7 @@ def test_the_healer_brings_back_parts_and_keys_by_itself(start_cluster, tmp_path
     assert cluster.json("status", cluster.shuffle("a", "b", "--seed", 1))["records"] == 150
 
 
-@pytest.mark.parametrize("change", ["a bit", "its time", "removed", "root withdrawn"])
+@pytest.mark.parametrize("change", ["a bit", "written anew", "grown", "removed", "root withdrawn"])
 def test_a_source_that_will_not_do_is_named_until_it_is_mended(start_cluster, tmp_path, change):
     cluster = start_cluster()
     file = write_records(tmp_path / "source" / "only.txt", RECORDS[:20_000])
@@ -152,8 +152,10 @@ def test_a_source_that_will_not_do_is_named_until_it_is_mended(start_cluster, tm
     saved = shutil.copy2(file, tmp_path)
     if change == "a bit":
         flip_a_bit(file)
-    elif change == "its time":
-        os.utime(file, (1, 1))
+    elif change == "written anew":
+        write_records(file, RECORDS[:20_000][::-1])
+    elif change == "grown":
+        write_records(file, RECORDS[:20_001])
     elif change == "removed":
         file.unlink()
     else:

@@ -1,31 +1,77 @@
 """Loads that outlast several machines."""
 
+import base64
+import contextlib
 import os
 import subprocess
 
+import pytest
+
 import reference
-from harness import wait_until
+from harness import logged, wait_until
+
+DATA = base64.encodebytes(os.urandom(30_000_000))
+BLOCKS = 30  # Whole ones, in that.
+
+
+def holders(cluster, name):
+    return [one for one in cluster.workers if any(one.dir.glob(f"blobs/*/{name}"))]
+
+
+def names(cluster):
+    return {path.name for path in cluster.folder.glob("worker-*/blobs/*/block-0*")}
+
+
+def fewest_copies(cluster):
+    return min(len(holders(cluster, name)) for name in names(cluster))
+
+
+def whole_blocks(cluster):
+    return [name for name in names(cluster) if len(holders(cluster, name)) == 3]
+
+
+@contextlib.contextmanager
+def idle_load(cluster):
+    """It has stored all of DATA that it can before its pipe is closed."""
+    with cluster.start("dataset", "add", "d", "-", stdin=subprocess.PIPE) as load:
+        load.stdin.write(DATA)
+        load.stdin.flush()
+        wait_until(lambda: len(whole_blocks(cluster)) == len(names(cluster)) >= BLOCKS, "it has")
+        yield load
+
+
+@pytest.mark.parametrize(("repeated", "lost"), [(False, 1), (True, 3)], ids=["first", "repeated"])
+def test_a_load_counts_no_holder_that_has_just_died(start_cluster, repeated, lost):
+    cluster = start_cluster(workers=9, coordinators=1)
+    if repeated:
+        cluster.run("dataset", "add", "d", "-", input=DATA)
+    with idle_load(cluster) as load:
+        block = min(names(cluster))
+        for holder in holders(cluster, block)[:lost]:
+            holder.wipe()
+        load.stdin.close()
+        if repeated:  # It cannot tell that the block is lost for good until they are replaced.
+            wait_until(
+                lambda: load.poll() is not None or logged(cluster.folder, "worker_silent"), "missed"
+            )
+            cluster.up()
+        said = load.stderr.read()
+    if repeated:
+        assert (load.returncode != 0, b"has been lost" in said) == (True, True), said
+    else:
+        assert (load.returncode, fewest_copies(cluster) >= 3) == (0, True), said
 
 
 def test_a_load_from_a_pipe_gets_its_lost_copies_back_while_it_runs(start_cluster):
-    def holders(name):
-        return [one for one in cluster.workers if any(one.dir.glob(f"blobs/*/{name}"))]
-
-    def names():
-        return {path.name for path in cluster.folder.glob("worker-*/blobs/*/block-0*")}
-
-    def whole_block():
-        return next((name for name in names() if len(holders(name)) == 3), None)
-
     records = [os.urandom(500).hex().encode() + b"\n" for _ in range(60_000)]
     cluster = start_cluster(workers=6, coordinators=1, memory="64MB")
     with cluster.start("dataset", "add", "piped", "-", stdin=subprocess.PIPE) as load:
         load.stdin.write(b"".join(records))
         load.stdin.flush()
-        block = wait_until(whole_block, "a block has its copies")
-        for holder in holders(block):
+        block = wait_until(lambda: whole_blocks(cluster), "a block has its copies")[0]
+        for holder in holders(cluster, block):
             holder.wipe()
-            wait_until(lambda: min(len(holders(name)) for name in names()) >= 3, "all are back")
+            wait_until(lambda: fewest_copies(cluster) >= 3, "all are back")
         _, said = load.communicate()
     assert load.returncode == 0, said
     job = cluster.shuffle("piped", "--seed=1")

@@ -3,17 +3,21 @@
 import base64
 import os
 
+import pytest
+
 from harness import wait_until
 
 
-def test_a_load_can_be_repeated_while_a_holder_is_in_maintenance(start_cluster):
+@pytest.mark.parametrize("part", ["--part=0/1", "--part=0/2"])
+def test_a_load_can_be_repeated_while_a_holder_is_in_maintenance(start_cluster, part):
     cluster = start_cluster(workers=4)
-    cluster.run("dataset", "add", "d", "-", input=b"a\n")
+    cluster.run("dataset", "add", "d", "-", part, input=b"a\n")
     holder = next(one for one in cluster.workers if any(one.dir.glob("blobs/*/block-0*")))
     cluster.run("maintain", holder.name, "--for=1h")
     holder.kill()
     wait_until(lambda: not all(x["live"] for x in cluster.json("workers")["workers"]), "it is off")
-    cluster.run("dataset", "add", "d", "-", input=b"a\n")
+    cluster.run("dataset", "add", "d", "-", part, input=b"a\n")
+    assert all(any(one.dir.glob("blobs/*/block-0*")) for one in cluster.workers)
 
 
 def test_each_part_of_a_damaged_dataset_can_be_repeated(start_cluster):

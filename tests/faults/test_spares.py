@@ -40,13 +40,15 @@ def test_files_left_in_place_get_all_copies_before_the_commit(cluster, tmp_path,
     assert holder_counts(cluster, status["job"]) == {2}
 
 
-def test_so_does_a_cache_whose_root_is_withdrawn(cluster, tmp_path, name, records):
+@pytest.mark.parametrize("flags", [[], ["--no-spare"]], ids=["usual", "no-spare"])
+def test_so_does_a_cache_whose_root_is_withdrawn(cluster, tmp_path, name, records, flags):
     team = Team(cluster, name, cluster.json("team", "add", name, "--root", tmp_path)["token"])
     team.run("dataset", "add", "data", write_records(tmp_path / "a.txt", records), "--cache")
     cluster.run("team", "set", name, "--no-roots")
-    status = team.json("submit", "data", "--seed", 1, "--wait")
+    status = team.json("submit", "data", "--seed", 1, "--wait", *flags)
     cluster.run("team", "set", name, "--root", tmp_path)
-    assert status["all_copies"]
+    assert (status["copies"], status["all_copies"]) == (2, True)
+    assert holder_counts(cluster, status["job"]) == {2}
 
 
 def test_no_spare_is_a_request_of_its_own(cluster, tmp_path, name):

@@ -167,6 +167,13 @@ def load(team, kind, draw, folder, bucket):
     return drawn
 
 
+def give_other_times(draw, folder):
+    """As if some files were written again with the same bytes."""
+    for path in sorted(folder.rglob("*.*")):
+        if draw.random() < 0.3:
+            path.touch()
+
+
 @pytest.mark.parametrize("seed", SEEDS)
 def test_every_epoch_outlives_all_workers(start_cluster, monkeypatch, bucket, tmp_path, seed):
     def files_of(job):
@@ -192,6 +199,7 @@ def test_every_epoch_outlives_all_workers(start_cluster, monkeypatch, bucket, tm
             same = files_of(job) == right[kind]
             assert same, drawn[kind]
 
+    give_other_times(draw, tmp_path / "in")
     empty(cluster, cluster.workers)
     assert_same_epochs()
     if seed % 2 == 1:

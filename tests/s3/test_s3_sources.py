@@ -1,6 +1,8 @@
 """Workers that read a dataset's objects while the store or the team's roots change."""
 
+import hashlib
 import itertools
+import re
 import threading
 import time
 
@@ -131,6 +133,20 @@ def test_a_deleted_object_fails_a_job(s3_cluster, bucket):
     bucket.server.call("DELETE", f"/{bucket.name}/in/000.txt")
     empty(s3_cluster, s3_cluster.workers)
     assert "000.txt: no such file" in s3_cluster.fail("submit", "data", "--seed=1", "--wait")
+
+
+def test_an_object_with_the_same_bytes_and_another_etag_is_read_again(s3_cluster, bucket):
+    records = put_objects(bucket, 1)
+    s3_cluster.run("dataset", "add", "data", bucket.url("in/"), "--cache")
+    call, key = bucket.server.call, f"/{bucket.name}/in/000.txt"
+    upload = re.search("<UploadId>(.*)</UploadId>", call("POST", key, uploads="").decode())[1]
+    call("PUT", key, b"".join(records), partNumber=1, uploadId=upload)
+    part = f"<PartNumber>1</PartNumber><ETag>{hashlib.md5(b''.join(records)).hexdigest()}</ETag>"
+    parts = f"<CompleteMultipartUpload><Part>{part}</Part></CompleteMultipartUpload>"
+    call("POST", key, parts.encode(), uploadId=upload)
+    wait_until(lambda: "000.txt: changed" in problems(s3_cluster), "health sees the new ETag")
+    empty(s3_cluster, s3_cluster.workers)
+    shuffle_and_check(s3_cluster, 1, records=records)
 
 
 def test_a_throttled_store_holds_up_no_other_team(s3_cluster, proxy, bucket, tmp_path):

@@ -43,14 +43,27 @@ def test_a_stream_with_a_header_and_a_remainder_is_read_in_place(cluster, name, 
     assert same
 
 
-def test_a_changed_index_is_named_and_a_repeated_load_takes_it(start_cluster, tmp_path):
+def test_an_index_with_another_time_is_read_again(start_cluster, tmp_path):
     folder = tmp_path / "in"
-    cluster, team = add_and_lose(
+    _, team = add_and_lose(
         start_cluster, folder, "--cache", meanwhile=lambda: os.utime(folder / "a.idx", (1, 1))
     )
+    same = team.run("cat", team.shuffle("data", SEED)) == in_order(LARGE + SMALL)
+    assert same
+
+
+def test_a_changed_index_is_named_and_a_repeated_load_takes_it(start_cluster, tmp_path):
+    folder = tmp_path / "in"
+
+    def change():
+        write_records(folder / "a.idx", [index_of(LARGE[::-1])])
+
+    cluster, team = add_and_lose(start_cluster, folder, "--cache", meanwhile=change)
     assert "a.idx" in team.fail("submit", "data", "--seed", SEED, "--wait")
     wait_until(lambda: b"a.idx" in cluster.attempt("health").stdout, "health names the index")
+    write_records(folder / "a.idx", [index_of(LARGE)])
     team.run("dataset", "add", "data", folder, "--cache")
+    wait_until(lambda: b"a.idx" not in cluster.attempt("health").stdout, "its new time is known")
     for worker in cluster.workers:
         worker.wipe()
     cluster.up()

@@ -6,6 +6,7 @@
 #include "cluster/protocol/coding.h"
 #include "cluster/protocol/digests.h"
 #include "cluster/protocol/load_blocks.h"
+#include "records/format/file_names.h"
 
 namespace eshuf {
 
@@ -86,8 +87,8 @@ void BlockRemaker::RequireRecord() {
   }
   while (batch_->origins[origin_].records == 0) ++origin_;
   const pb::InputFile& file = batch_->origins[origin_].extent.file();
-  const std::string& path = file.given_path().empty() ? file.path() : file.given_path();
-  if (path != path_) path_ = path;
+  path_ = GivenPath(file);
+  if (file.has_index()) path_ += " or " + GivenPath(file.index());
 }
 
 std::string_view BlockRemaker::TakeRecord() {

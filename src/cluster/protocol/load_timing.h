@@ -48,6 +48,11 @@ inline constexpr Duration kRereadStepPatience = 5s;
 inline constexpr Duration kRootsRenewalPeriod = 500ms;
 inline constexpr Duration kRootsUnconfirmedMax = kUploadIdleMax;
 
+// A disk stalls once its test has taken this long. A load's end waits for a new test, and so for
+// the one before it too, and for the news of a stall.
+inline constexpr std::chrono::seconds kDiskTestMax = 10s;
+inline constexpr Duration kDiskProofMax = 3 * kDiskTestMax;
+
 // How long a coordinator waits for a worker to check some files.
 constexpr Duration CheckPatience(bool is_awaited) { return is_awaited ? 6s : 60s; }
 

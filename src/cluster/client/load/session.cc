@@ -136,10 +136,8 @@ Task<pb::SealReply> UploadSession::Seal(const pb::PartSummary& part, const pb::L
   co_return reply;
 }
 
-Task<pb::JoinReply> UploadSession::Join(bool keys_checked) {
-  pb::JoinRequest request;
+Task<pb::JoinReply> UploadSession::Join(pb::JoinRequest request) {
   *request.mutable_upload() = request_;
-  request.set_keys_checked(keys_checked);
   pb::JoinReply reply;
   const Duration for_each_part = 50ms + (1ms * (list_bytes_ / kListBytesJoinedInAMillisecond));
   co_await Insist("/v1/uploads/join", request, reply,

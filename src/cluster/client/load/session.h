@@ -55,7 +55,8 @@ class UploadSession {
 
   Task<pb::SealReply> Seal(const pb::PartSummary& part, const pb::LoadedBlock& list);
 
-  Task<pb::JoinReply> Join(bool keys_checked);
+  // Fills in the request's upload.
+  Task<pb::JoinReply> Join(pb::JoinRequest request);
 
   Task<pb::RepairReply> Repair(const pb::LoadedBlock& list);
 

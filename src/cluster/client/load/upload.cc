@@ -124,9 +124,9 @@ class Upload {
         *whole.mutable_files(0)->mutable_read_as() = result_.summary.format();
       result_.blocks_repaired = co_await repair.Finish(std::move(*whole.mutable_files()));
     }
-    if (reply.parts_missing() == 0) co_await Join();
     result_.parts_missing = reply.parts_missing();
     result_.repeated = !session_->sending();
+    if (result_.parts_missing == 0 || result_.repeated) co_await Join();
   }
 
   Task<pb::SealReply> Seal() {
@@ -158,10 +158,13 @@ class Upload {
 
   // A repeated part asks too, so it finishes what a client that died at this point began.
   Task<> Join() {
-    const pb::JoinReply reply = co_await session_->Join(/*keys_checked=*/false);
+    pb::JoinRequest request;
+    request.set_only_this_part(result_.parts_missing > 0);
+    const pb::JoinReply reply = co_await session_->Join(request);
     if (!part_->keys || reply.keys_to_check().empty()) co_return;
     co_await part_->keys->CheckAllParts(reply);
-    co_await session_->Join(/*keys_checked=*/true);
+    request.set_keys_checked(true);
+    co_await session_->Join(request);
   }
 
   [[nodiscard]] pb::BlockList WholeList() const {

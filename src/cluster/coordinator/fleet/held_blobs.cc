@@ -3,12 +3,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/protocol/load_timing.h"
+#include "cluster/protocol/worker_state.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
 namespace {
 
-constexpr Duration kDiskTestPatience = 1s;
 constexpr size_t kDisksTestedAtOnce = 256;
 
 Task<> ReceivePages(RpcClient& rpc, pb::Peer worker, pb::ListBlobs request, Duration patience,
@@ -25,17 +26,35 @@ Task<> ReceivePages(RpcClient& rpc, pb::Peer worker, pb::ListBlobs request, Dura
   call.Finish();
 }
 
+Task<> UntilProved(Fleet fleet, const Member& worker, uint64_t state) {
+  const pb::ProveDisk request;
+  for (;; co_await fleet.host.Sleep(kPauseBeforeRetry)) {
+    auto proof = co_await Try(fleet.rpc.Ask<pb::DiskProof>(worker.peer(), request, kDiskProofMax));
+    if (proof.ok() && proof.value().state() == state) co_return;
+  }
+}
+
+bool SeemsAsBefore(const Member& worker, uint64_t state) {
+  return worker.live && !worker.disk_fails() && !worker.heartbeat.disk_stalls() &&
+         StateOf(worker.heartbeat) == state;
+}
+
+Task<> UntilNews(Fleet fleet, const Member& worker, uint64_t state) {
+  for (const Instant began = fleet.host.Now(); SeemsAsBefore(worker, state);) {
+    if (fleet.host.Now() - began > kDiskProofMax) {
+      throw Error(ErrorKind::kUnavailable, "{} has not passed a test of its disk", worker.name());
+    }
+    co_await fleet.host.Sleep(kPauseBeforeRetry);
+    fleet.roster.Doubt(worker.id());
+  }
+}
+
 Task<> TestDiskOf(Fleet fleet, WorkerId id) {
   const Member* const worker = fleet.roster.Find(id);
-  const auto seems_sound = [&] {
-    return worker != nullptr && worker->live && !worker->disk_fails();
-  };
-  if (!seems_sound()) co_return;
-  const pb::ProveDisk request;
-  const auto proved = co_await Try(fleet.rpc.Ask(worker->peer(), request, kDiskTestPatience));
-  if (!proved.Is(ErrorKind::kCorrupt)) co_return;
-  const Instant latest = fleet.host.Now() + kDeadAfter;
-  while (seems_sound() && fleet.host.Now() < latest) co_await fleet.host.Sleep(kReviewInterval);
+  if (worker == nullptr) co_return;
+  const uint64_t state = StateOf(worker->heartbeat);
+  if (!SeemsAsBefore(*worker, state)) co_return;
+  co_await Race(fleet.host, UntilProved(fleet, *worker, state), UntilNews(fleet, *worker, state));
 }
 
 }  // namespace

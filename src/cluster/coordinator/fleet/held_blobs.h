@@ -20,8 +20,8 @@ Task<> ThrowOnceMissed(Fleet fleet, const Member& member);
 Task<pb::HeldBlobs> ListBlobsOn(Fleet fleet, const Member& member, pb::ListBlobs request,
                                 Duration patience);
 
-// Has the workers test their disks, and returns once the roster knows of any that fails. One that
-// takes over a second is not waited for, since it may only be busy.
+// Returns once each worker has passed a new test of its disk, or the roster knows why not: it is
+// silent or in another state, or its disk fails or stalls. Throws kUnavailable after kDiskProofMax.
 Task<> TestDisks(Fleet fleet, std::vector<WorkerId> workers);
 
 }  // namespace eshuf

@@ -79,7 +79,7 @@ Task<Standing> WeighAndTopUp(CoordinatorContext& coordinator, const pb::JobRecor
     }
     auto next = standing.lacking.begin();
     const auto top_up = [&](size_t) {
-      return TopUp(coordinator, *next++, standing.owed, is_outdated);
+      return TopUp(coordinator, {Holding::kDataset, *next++}, standing.owed, is_outdated);
     };
     (void)co_await Try(ForEach(coordinator.host, standing.lacking.size(), kDatasetsAtOnce, top_up));
     const uint64_t missing_before = standing.bytes_missing;
@@ -100,10 +100,15 @@ std::set<WorkerId> SilentWorkers(const Roster& roster) {
   return silent;
 }
 
+uint32_t CopiesKept(const CoordinatorContext& coordinator, const pb::JobRecord& job,
+                    const Standing& standing) {
+  return standing.unsure ? std::max(job.copies(), coordinator.options.copies) : job.copies();
+}
+
 CopyGoal GoalFor(const CoordinatorContext& coordinator, const pb::JobRecord& job,
                  const Standing& standing) {
   const Roster& roster = coordinator.fleet.roster;
-  uint32_t copies = standing.unsure ? roster.CopiesOwed(job.copies()) : 1;
+  uint32_t copies = standing.unsure ? roster.CopiesOwed(CopiesKept(coordinator, job, standing)) : 1;
   if (!standing.lacking.empty()) {
     copies = std::max(
         copies, standing.whole_with_silent ? roster.CopiesWritable(standing.owed) : standing.owed);
@@ -119,13 +124,14 @@ uint32_t CopiesOfEpoch(const pb::JobRecord& job, const std::vector<StoredDataset
   return job.no_spare() && std::ranges::none_of(datasets, is_in_place) ? 1 : copies;
 }
 
-Task<CopyGoal> CopiesBeforeCommit(CoordinatorContext& coordinator, const pb::JobRecord& job,
+Task<CopyGoal> CopiesBeforeCommit(CoordinatorContext& coordinator, pb::JobRecord& job,
                                   const std::vector<StoredDataset>& known, size_t segments) {
   Result<Standing> standing = co_await Try(Weigh(coordinator, known));
   if (known.empty() || !standing.ok() || !standing.value().lacking.empty()) {
     const auto never = [] { return false; };
     standing = co_await Try(WeighAndTopUp(coordinator, job, never));
   }
+  job.set_copies(CopiesKept(coordinator, job, standing.value()));
   CopyGoal goal = GoalFor(coordinator, job, standing.value());
   if (segments == 1 && job.bytes() <= kMiB) {
     goal.wanted = std::max(goal.wanted, coordinator.fleet.roster.CopiesWritable(job.copies()));

@@ -28,13 +28,16 @@ uint32_t CopiesOfEpoch(const pb::JobRecord& job, const std::vector<StoredDataset
 // the dataset's copies on the silent ones must make up the rest. Failing that, the goal is beyond
 // reach, and the job has to wait.
 //
+// A job that was to do without spares gets them after all if a root is withdrawn. Store its
+// `copies` with the commit.
+//
 // An epoch of one small segment gets its spares at once if it can, since that costs less than
 // storing its document a second time.
 //
 // `known` are the job's datasets, or none. They save reading them again, and will do only if no
 // worker has come or gone since they were read: healing may have moved copies to one that is lost.
 // Throws kUnavailable.
-Task<CopyGoal> CopiesBeforeCommit(CoordinatorContext& coordinator, const pb::JobRecord& job,
+Task<CopyGoal> CopiesBeforeCommit(CoordinatorContext& coordinator, pb::JobRecord& job,
                                   const std::vector<StoredDataset>& known, size_t segments);
 
 // What that would need if the job were to commit now, and its datasets were given no copies.

@@ -339,6 +339,7 @@ class JobDriver {
     while (stored_ && stored_->record.state() == Record::RUNNING &&
            stored_->record.driver() == presence_->self()) {
       StoredJob changed = *stored_;
+      changed.record.set_copies(job_.copies());
       change(changed.record);
       const bool commits = changed->state() == Record::COMMITTED;
       auto updated = co_await Try(Update(std::move(changed)));
@@ -361,7 +362,7 @@ class JobDriver {
   Host* host_;
   const Presence* presence_;
   ShuffleProgress* progress_;
-  Record job_;                       // As it was claimed.
+  Record job_;                       // As it was claimed, but see CopiesBeforeCommit.
   std::optional<StoredJob> stored_;  // As it was last seen. No value once it has been removed.
   Instant began_;
   Duration index_patience_ = 2 * kDeadAfter;  // It grows once there is work to lose.

@@ -50,15 +50,15 @@ struct Topper {
 
 }  // namespace
 
-Task<> TopUp(CoordinatorContext& coordinator, OwnerId dataset, uint32_t copies,
+Task<> TopUp(CoordinatorContext& coordinator, Holding holding, uint32_t copies,
              std::function<bool()> is_outdated) {
   const Semaphore::Permit turn =
-      co_await coordinator.topping_up.try_emplace(dataset, 1).first->second.Acquire();
-  const Holding holding{Holding::kDataset, dataset};
+      co_await coordinator.topping_up.try_emplace(holding.owner, 1).first->second.Acquire();
   const Inventory inventory = co_await TakeInventory(coordinator, holding);
-  const pb::Blob& document = inventory.pointers.front().document;
-  const Survey survey = co_await Survey::Recall(coordinator.fleet, inventory.AllBlobs(),
-                                                HasShown(coordinator.fleet.roster, document));
+  WorkerTest has_shown = [](const Member& /*member*/) { return false; };
+  if (inventory.pointers.size() == 1)
+    has_shown = HasShown(coordinator.fleet.roster, inventory.pointers.front().document);
+  const Survey survey = co_await Survey::Recall(coordinator.fleet, inventory.AllBlobs(), has_shown);
   Topper topper{.roster = coordinator.fleet.roster,
                 .survey = survey,
                 .copies = copies,
@@ -66,15 +66,18 @@ Task<> TopUp(CoordinatorContext& coordinator, OwnerId dataset, uint32_t copies,
                 .copier = Copier(coordinator.fleet),
                 .batch = {coordinator.host, std::move(is_outdated)}};
   const auto lacks = [&](const BlobGroup& group, const Copies& /*found*/) {
-    return group.blob.name() != document.name() && topper.Lacks(group.blob);
+    return !IsDocumentName(group.blob.name()) && topper.Lacks(group.blob);
   };
   const std::vector<size_t> lacking = co_await survey.BlobsWhere(coordinator.host, lacks);
-  if (topper.Lacks(document)) topper.changes[document.name()];
+  for (const Pointer& pointer : inventory.pointers) {
+    if (topper.Lacks(pointer.document)) topper.changes[pointer.document.name()];
+  }
   const auto copy = [&](size_t index) { return topper.Copy(survey.BlobAt(lacking[index])); };
   (void)co_await Try(topper.copier.Run(topper.batch, lacking.size(), copy));
   if (topper.changes.empty()) co_return;
   co_await PublishHolders(coordinator, holding, std::move(topper.changes), inventory.pointers);
-  coordinator.host.Log("topped_up", "{:016x}: {} blobs lacked copies", dataset, lacking.size());
+  coordinator.host.Log("topped_up", "{:016x}: {} blobs lacked copies", holding.owner,
+                       lacking.size());
 }
 
 }  // namespace eshuf

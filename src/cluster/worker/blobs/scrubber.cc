@@ -9,6 +9,7 @@
 
 #include "cluster/protocol/blobs.pb.h"
 #include "cluster/protocol/ids.h"
+#include "cluster/protocol/load_timing.h"
 #include "cluster/worker/services.h"
 #include "runtime/base/task_group.h"
 
@@ -22,7 +23,8 @@ constexpr Duration kFirstRoundAfter = 5min;
 constexpr Duration kRoundPause = 6h;
 constexpr Duration kDiskTestPause = 5s;
 constexpr Duration kFailedDiskTestPause = 1s;
-constexpr int kDiskTestSecondsMax = 10;
+constexpr Duration kSlowDiskTest = 2s;
+constexpr Duration kSlowDiskPatience = 1s;
 
 // A round begins anywhere, so that a worker that often restarts still gets round.
 size_t AnyOf(Host& host, size_t count) { return count == 0 ? 0 : host.Random() % count; }
@@ -78,9 +80,9 @@ void WriteAndRead(WorkerContext& worker) {
 
 // Second by second, so that a pause of the whole worker does not count.
 Task<> NoteStall(WorkerContext& worker) {
-  for (int second = 0; second < kDiskTestSecondsMax; ++second) co_await worker.host.Sleep(1s);
+  for (int second = 0; second < kDiskTestMax.count(); ++second) co_await worker.host.Sleep(1s);
   worker.counters.disk_stalls = true;
-  worker.host.Log("disk_stalls", "its test has not ended in {} s", kDiskTestSecondsMax);
+  worker.host.Log("disk_stalls", "its test has not ended in {} s", kDiskTestMax.count());
 }
 
 class DiskTests {
@@ -97,6 +99,7 @@ class DiskTests {
         co_await WaitAtMost(host, asked_, failure.empty() ? kDiskTestPause : kFailedDiskTestPause);
       }
       ++begun_;
+      const Instant began = host.Now();
       TaskGroup watch(host);
       watch.Spawn(NoteStall(*worker_));
       const Result<> tested = co_await Try(host.Offload([this] { WriteAndRead(*worker_); }));
@@ -104,29 +107,35 @@ class DiskTests {
       const bool fails = !tested.ok() && !tested.Is(ErrorKind::kExhausted);
       if (fails && failure.empty()) host.Log("disk_fails", "{}", tested.error().what());
       failure = fails ? tested.error().what() : "";
+      is_slow_ = host.Now() - began > kSlowDiskTest;
       ++ended_;
       has_ended_.NotifyAll();
     }
   }
 
  private:
+  // A load that asks again begins another test, so it would never end if it waited for slow ones.
   Task<> UntilEnded(uint64_t test) {
-    while (ended_ < test) co_await has_ended_.Wait();
+    if (is_slow_) co_await WaitAtMost(worker_->host, has_ended_, kSlowDiskPatience);
+    while (ended_ < test && !is_slow_) co_await has_ended_.Wait();
   }
 
-  Task<pb::Empty> Prove(const pb::ProveDisk& /*request*/) {
+  Task<pb::DiskProof> Prove(const pb::ProveDisk& /*request*/) {
     wanted_ = begun_ + 1;
     asked_.NotifyAll();
-    co_await Within(worker_->host, kDiskTestPause, "the disk", UntilEnded(wanted_));
+    co_await Within(worker_->host, kDiskProofMax, "the disk", UntilEnded(wanted_));
     const std::string& failure = worker_->counters.disk_failure;
     if (!failure.empty()) throw Error(ErrorKind::kCorrupt, "{}", failure);
-    co_return pb::Empty();
+    pb::DiskProof proof;
+    proof.set_state(worker_->state());
+    co_return proof;
   }
 
   WorkerContext* worker_;
   uint64_t wanted_ = 0;  // These three count tests.
   uint64_t begun_ = 0;
   uint64_t ended_ = 0;
+  bool is_slow_ = false;  // In the last one.
   Signal asked_;
   Signal has_ended_;
 };

@@ -44,6 +44,11 @@ class UnitReread {
     roots_ = &roots;
     pb::Format format = request_->format();
     Result<> read = co_await Try(ReadAs(format));
+    bool has_new_versions = false;
+    if (read.Is(ErrorKind::kInvalid) || read.Is(ErrorKind::kNotFound)) {
+      co_await reading_.Offload([&] { has_new_versions = TakePresentVersions(roots, listed_); });
+    }
+    if (has_new_versions) read = co_await Try(ReadAs(format));
     // Release 0.4.0 did not note that the files which replaced a cache's own needed this.
     if (read.Is(ErrorKind::kInvalid) && !format.drop_remainder() &&
         (format.name().starts_with("fixed:") || format.name().starts_with("tokens:"))) {
@@ -54,7 +59,7 @@ class UnitReread {
     dictionaries_.clear();
     if (!read.Is(ErrorKind::kNotFound)) co_return read.ThrowIfFailed();
     co_await reading_.Offload([&] {
-      for (const pb::Extent& extent : request_->unit().extents()) ProbeSource(roots, extent.file());
+      for (const pb::Extent& extent : listed_.extents()) ProbeSource(roots, extent.file());
     });
     throw Error(ErrorKind::kDenied, "{}", read.error().what());
   }
@@ -103,7 +108,7 @@ class UnitReread {
   }
 
   void Open(const UnitOpener& open) {
-    unit_ = request_->unit();
+    unit_ = listed_;
     AdmitSources(*roots_, unit_);
     dictionaries_ = PrepareDictionaries(request_->dictionaries());
     remaker_.emplace(open(unit_), first_path(), dictionaries_);
@@ -115,7 +120,8 @@ class UnitReread {
   UnitReading reading_;
   const pb::SignedRoots* roots_ = nullptr;  // Of the present turn.
   int made_ = 0;
-  pb::InputUnit unit_;
+  pb::InputUnit listed_ = request_->unit();
+  pb::InputUnit unit_;  // That, as it was admitted.
   DictionariesById dictionaries_;
   std::optional<BlockRemaker> remaker_;
 };

@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "cluster/protocol/roots.h"
@@ -22,17 +23,34 @@ bool IsAsListed(const pb::InputFile& now, const pb::InputFile& listed) {
                                  : now.version() == listed.version());
 }
 
-// The path to use, if the file is still where its links led.
-std::optional<std::string> AtFormerPlace(const pb::SignedRoots& roots, const pb::InputFile& file) {
-  if (file.given_path().empty()) return std::nullopt;
+// No value if nothing may or can be seen there.
+std::optional<pb::InputFile> FileAt(const pb::SignedRoots& roots, const std::string& given) {
   try {
-    std::string path = Confined(roots, file.path());
-    const std::optional<pb::InputFile> now = StorageFor(path).Stat(path);
-    if (now && IsAsListed(*now, file)) return path;
+    const std::string path = Confined(roots, given);
+    RequireCredentialsFor(path);
+    return StorageFor(path).Stat(path);
   } catch (const Error& error) {
     if (error.kind() == ErrorKind::kUnavailable) throw;
   }
   return std::nullopt;
+}
+
+// The path to use, if the file is still where its links led.
+std::optional<std::string> AtFormerPlace(const pb::SignedRoots& roots, const pb::InputFile& file) {
+  if (file.given_path().empty()) return std::nullopt;
+  const std::optional<pb::InputFile> now = FileAt(roots, file.path());
+  return now && IsAsListed(*now, file) ? std::optional(now->path()) : std::nullopt;
+}
+
+std::string PresentVersion(const pb::SignedRoots& roots, const pb::InputFile& file) {
+  std::string version = file.version();
+  for (const std::string& path : {file.given_path(), file.path()}) {
+    const std::optional<pb::InputFile> now = path.empty() ? std::nullopt : FileAt(roots, path);
+    if (!now || now->size() != file.size()) continue;
+    if (IsAsListed(*now, file)) return file.version();
+    version = now->version();
+  }
+  return version;
 }
 
 // Throws if it cannot be told.
@@ -54,7 +72,10 @@ std::optional<std::string> ProofOfLoss(const pb::SignedRoots& roots, const pb::I
   RequireCredentialsFor(given);
   const std::optional<pb::InputFile> now = StorageFor(path).Stat(path);
   if (!now) return given + ": no such file";
-  if (!IsAsListed(*now, file)) return given + ": changed since it was added";
+  if (now->size() != file.size()) return given + ": changed since it was added";
+  if (!IsAsListed(*now, file)) {
+    return given + ": changed since it was added, unless it was written again with the same bytes";
+  }
   StorageFor(path).Open(*now);  // That takes more rights.
   return std::nullopt;
 }
@@ -70,6 +91,16 @@ void AdmitSources(const pb::SignedRoots& roots, pb::InputUnit& unit) {
     file->set_accepted(true);
     RequireCredentialsFor(file->path());
   }
+}
+
+bool TakePresentVersions(const pb::SignedRoots& roots, pb::InputUnit& unit) {
+  bool any = false;
+  for (pb::InputFile* const file : FilesAndIndexes(unit)) {
+    ReadMonitor::Tell();
+    const std::string present = PresentVersion(roots, *file);
+    any |= std::exchange(*file->mutable_version(), present) != present;
+  }
+  return any;
 }
 
 void ProbeSource(const pb::SignedRoots& roots, const pb::InputFile& file) {

@@ -11,6 +11,10 @@ namespace eshuf {
 // As AdmitFiles, but a file is taken from where it was if it is still there.
 void AdmitSources(const pb::SignedRoots& roots, pb::InputUnit& unit);
 
+// Lists the files that have kept their size under the versions that they have now. Only their
+// records can tell whether they are the same. Returns whether any version is new.
+bool TakePresentVersions(const pb::SignedRoots& roots, pb::InputUnit& unit);
+
 // Returns if the file and any index are as they were listed. Throws kInvalid only on proof that one
 // is gone, has changed or lies outside the roots, and kDenied or kUnavailable if that is unknown.
 void ProbeSource(const pb::SignedRoots& roots, const pb::InputFile& file);

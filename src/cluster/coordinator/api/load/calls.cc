@@ -47,6 +47,10 @@ Load LoadOf(const StoredDataset& upload, const pb::UploadRequest& request) {
           .incarnation = request.incarnation()};
 }
 
+Holding HoldingOf(const StoredDataset& upload) {
+  return {upload->has_contents() ? Holding::kDataset : Holding::kUpload, OwnerId(upload->id())};
+}
+
 const pb::Blob& DocumentOf(const StoredDataset& upload, const pb::PartRecord& part) {
   return (upload->has_contents() ? upload->contents() : part.contents()).document();
 }

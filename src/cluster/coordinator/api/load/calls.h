@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "cluster/coordinator/api/services.h"
+#include "cluster/coordinator/core/holdings/holding.h"
 #include "cluster/protocol/limits.h"
 #include "cluster/protocol/load_messages.pb.h"
 
@@ -26,6 +27,8 @@ Task<StoredDataset> FindUpload(CoordinatorContext& coordinator, const Principal&
                                const pb::UploadRequest& request);
 
 Load LoadOf(const StoredDataset& upload, const pb::UploadRequest& request);
+
+Holding HoldingOf(const StoredDataset& upload);
 
 // The one that lists the part's blocks just now.
 const pb::Blob& DocumentOf(const StoredDataset& upload, const pb::PartRecord& part);

@@ -193,18 +193,24 @@ Task<std::shared_ptr<const PackedDataset>> FetchWhole(CoordinatorContext& coordi
 }
 
 // Whoever repeats a load may delete the files once it returns.
-Task<> RequireStillWhole(CoordinatorContext& coordinator, const pb::DatasetRecord& dataset,
+Task<> RequireStillWhole(CoordinatorContext& coordinator, const StoredDataset& dataset,
                          uint32_t part) {
-  if (dataset.contents().cached() || dataset.contents().in_place()) co_return;
+  pb::DatasetContents contents = dataset->contents();
+  if (!dataset->has_contents()) {
+    const auto arrived = co_await coordinator.catalog.datasets.Part(OwnerId(dataset->id()), part);
+    if (!arrived) throw Error(ErrorKind::kNotFound, "dataset {} was removed", dataset->name());
+    contents = arrived->contents();
+  }
+  if (contents.cached() || contents.in_place()) co_return;
   co_await coordinator.fleet.roster.Settled();
-  const pb::Blob& document = dataset.contents().document();
+  const pb::Blob& document = contents.document();
   BlobList blobs(co_await OrUnavailable(coordinator.documents.Dataset(document)));
   blobs.Append(BlobList(document));
   const WorkerTest has_shown = HasShown(coordinator.fleet.roster, document);
   const uint32_t owed = CopiesOfBlocks(coordinator, /*cached=*/false);
-  const auto only = dataset.parts() > 1 ? std::optional(part) : std::nullopt;
-  const Result<> whole = co_await Try(
-      RequireAllCopies(coordinator.fleet, std::move(blobs), has_shown, owed, dataset.name(), only));
+  const auto only = dataset->parts() > 1 ? std::optional(part) : std::nullopt;
+  const Result<> whole = co_await Try(RequireAllCopies(coordinator.fleet, std::move(blobs),
+                                                       has_shown, owed, dataset->name(), only));
   // The healer would wait for a maintenance to end. The client asks again, and finds the copies.
   const Roster& roster = coordinator.fleet.roster;
   if (whole.Is(ErrorKind::kUnavailable) && !roster.maintenance().empty() &&
@@ -212,7 +218,7 @@ Task<> RequireStillWhole(CoordinatorContext& coordinator, const pb::DatasetRecor
     const auto is_outdated = [&roster, then = roster.generation()] {
       return roster.generation() != then;
     };
-    (void)co_await Try(TopUp(coordinator, OwnerId(dataset.id()), owed, is_outdated));
+    (void)co_await Try(TopUp(coordinator, HoldingOf(dataset), owed, is_outdated));
   }
   whole.ThrowIfFailed();
 }
@@ -246,18 +252,19 @@ Task<HttpResponse> JoinParts(CoordinatorContext& coordinator, const ApiCall& cal
   Datasets& datasets = coordinator.catalog.datasets;
   // Parts that end together all ask for this. The first does it, and the rest find it done.
   Semaphore::Permit turn;
-  if (request.upload().parts() > 1) turn = co_await coordinator.joining.Acquire();
-  const StoredDataset upload = co_await FindUpload(coordinator, call.caller, request.upload());
-  const bool is_ready = upload->state() == pb::DatasetRecord::READY;
-  if (is_ready) turn.reset();
+  if (request.upload().parts() > 1 && !request.only_this_part())
+    turn = co_await coordinator.joining.Acquire();
+  StoredDataset upload = co_await FindUpload(coordinator, call.caller, request.upload());
+  if (upload->state() == pb::DatasetRecord::READY) turn.reset();
   // A seal speaks only for its own part, and for its own time.
   if (upload->parts() > 1 || request.upload().bytes_sent() == 0) {
     const auto workers = std::views::keys(coordinator.fleet.roster.members());
     std::vector<WorkerId> all(workers.begin(), workers.end());
     co_await TestDisks(coordinator.fleet, std::move(all));
+    upload = co_await FindUpload(coordinator, call.caller, request.upload());
   }
-  if (is_ready) {
-    co_await RequireStillWhole(coordinator, upload.record, request.upload().part());
+  if (upload->state() == pb::DatasetRecord::READY || request.only_this_part()) {
+    co_await RequireStillWhole(coordinator, upload, request.upload().part());
     co_return ProtobufResponse(pb::JoinReply());
   }
   // Clients repeat what waits for long, and a void attempt would learn that only after all the

@@ -18,10 +18,6 @@ namespace {
 
 constexpr uint64_t kListBytesMax = 256 * kMiB;  // It is parsed whole.
 
-Holding HoldingOf(const StoredDataset& upload) {
-  return {upload->has_contents() ? Holding::kDataset : Holding::kUpload, OwnerId(upload->id())};
-}
-
 Task<std::shared_ptr<const PackedDataset>> OpenDocument(CoordinatorContext& coordinator,
                                                         const StoredDataset& upload,
                                                         const pb::PartRecord& part) {

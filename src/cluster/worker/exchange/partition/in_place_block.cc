@@ -12,6 +12,7 @@
 #include "records/files/posix_files.h"
 #include "records/files/storage.h"
 #include "records/files/watched_storage.h"
+#include "records/input/megatron_files.h"
 #include "records/input/unit_reader.h"
 #include "runtime/base/checksum.h"
 
@@ -23,6 +24,22 @@ Task<> ReadFiles(Host& host, std::function<void()> read) {
   if (done.ok()) co_return;
   const bool passing = done.Is(ErrorKind::kUnavailable);
   throw Error(passing ? ErrorKind::kUnavailable : ErrorKind::kInvalid, "{}", done.error().what());
+}
+
+// A file may have been written again with the same bytes, which only the checksums can tell.
+pb::InputUnit AtAnyTime(pb::InputUnit extents) {
+  for (pb::InputFile* const file : FilesAndIndexes(extents)) file->clear_version();
+  return extents;
+}
+
+// Empty if none has another time and the same size. It blocks.
+std::string FirstRewritten(pb::InputUnit& extents) {
+  for (const pb::InputFile* const file : FilesAndIndexes(extents)) {
+    const std::optional<pb::InputFile> now = StorageFor(file->path()).Stat(file->path());
+    if (now && now->size() == file->size() && now->version() != file->version())
+      return file->path();
+  }
+  return "";
 }
 
 // The block's CRC is that of all its records, followed by all their sizes.
@@ -59,7 +76,7 @@ Task<> AddWhole(Host& host, const pb::BlockSource& source, RunMaker& maker) {
   const std::span<char> bytes = maker.Hold<char>(block.digest().bytes());
   BlockCheck check(block);
   co_await ReadFiles(host, [&] {
-    Reread(source.format(), block.in_place(), bytes, sizes);
+    Reread(source.format(), AtAnyTime(block.in_place()), bytes, sizes);
     check.Add(View(bytes), sizes);
   });
   check.Finish();
@@ -76,6 +93,7 @@ Task<> AddInBatches(Host& host, const pb::BlockSource& source, RunMaker& maker) 
   // A flush frees the maker's memory but does not touch what it had held, so the reader's buffer
   // can be taken again at the same place.
   const std::span<char> buffer = maker.Hold<char>(limits.BufferBytes());
+  const pb::InputUnit extents = AtAnyTime(block.in_place());
   std::unique_ptr<UnitReader> reader;
   BlockCheck check(block);
   while (true) {
@@ -83,8 +101,8 @@ Task<> AddInBatches(Host& host, const pb::BlockSource& source, RunMaker& maker) 
     std::optional<RecordBatch> batch;
     co_await ReadFiles(host, [&] {
       if (!reader) {
-        reader = OpenUnit(source.format(), block.in_place(), limits, buffer,
-                          ExtentReader::Bounds::kExact, Compression::kNone);
+        reader = OpenUnit(source.format(), extents, limits, buffer, ExtentReader::Bounds::kExact,
+                          Compression::kNone);
       }
       batch = reader->Next();
       if (batch) check.Add(batch->bytes, batch->sizes);
@@ -106,7 +124,16 @@ Task<> AddInPlaceBlock(Host& host, const pb::BlockSource& source, RunMaker& make
   const pb::Digest& totals = source.block().digest();
   if (!maker.Fits(totals.records(), totals.bytes())) co_await maker.Flush();
   const bool whole = maker.Fits(totals.records(), totals.bytes());
-  co_await (whole ? AddWhole(host, source, maker) : AddInBatches(host, source, maker));
+  Task<> add = whole ? AddWhole(host, source, maker) : AddInBatches(host, source, maker);
+  const Result<> added = co_await Try(std::move(add));
+  if (!added.Is(ErrorKind::kInvalid)) co_return added.ThrowIfFailed();
+  // Of the block's files, one with another time is the likeliest cause.
+  pb::InputUnit extents = source.block().in_place();
+  std::string rewritten;
+  (void)co_await Try(host.Offload([&] { rewritten = FirstRewritten(extents); }));
+  if (rewritten.empty()) throw Error(added.error());
+  throw Error(ErrorKind::kInvalid, "{}: the file has changed its time; {}", rewritten,
+              added.error().what());
 }
 
 // Beside bytes that can be read, an I/O error is the file's and not the mount's. Cached bytes prove
@@ -116,7 +143,7 @@ Task<> TouchFiles(Host& host, const pb::InputUnit& extents) {
   const Instant last = host.Now() + 2s;
   std::set<std::string> answering;  // Folders.
   std::map<std::string, Error> failing;
-  for (const pb::Extent& extent : extents.extents()) {
+  for (const pb::InputUnit unit = AtAnyTime(extents); const pb::Extent& extent : unit.extents()) {
     if (host.Now() > last) break;
     if (extent.end() == 0) continue;
     const std::string folder = posix::ParentOf(extent.file().path());
