@@ -27,6 +27,7 @@ constexpr Duration kPause = 5s;
 constexpr Duration kGiveUpAfter = 40s;
 constexpr int kSlowness = 10;
 constexpr uint64_t kUsefulForEachExtra = 20;
+constexpr uint64_t kTasksForEachExtra = 200;
 
 struct Options {
   uint64_t seed = 1;
@@ -149,7 +150,8 @@ class Crowd {
     const uint64_t useful = after.useful - before.useful;
     const uint64_t extra = after.extra - before.extra;
     fmt::print("{}: {} useful, {} extra\n", what, useful, extra);
-    if (options_.fault != "none" || (useful > 0 && extra <= useful / kUsefulForEachExtra)) return;
+    const uint64_t most = useful / (what == "tasks" ? kTasksForEachExtra : kUsefulForEachExtra);
+    if (options_.fault != "none" || (useful > 0 && extra <= most)) return;
     world_->Fail("without a fault, {} extra {} came beside {} useful ones", extra, what, useful);
   }
 
