@@ -12,5 +12,5 @@ worker that has not said what it holds.
 
 **Tests.** `tests/faults/test_drains_after_restores.py`.
 
-**Cost.** To drain a dead worker after a restore, first restore the newest backup or run `eshuf orphans --remove`. If no live worker has any orphan, nothing
-tells of those on silent ones, and their drains end.
+**Cost.** To drain a dead worker after a restore, first restore the newest backup or run `eshuf orphans --remove`. Orphans that only silent workers hold needed
+[another fix](silent-holders-of-newer-data.md).

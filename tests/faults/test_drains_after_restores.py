@@ -1,7 +1,10 @@
 """After a restore, no drain releases the only copies of what a newer backup knows."""
 
 import base64
+import json
 import os
+
+import pytest
 
 from harness import wait_until
 
@@ -36,6 +39,25 @@ def retire_and_restore(cluster, workers, backup):
     cluster.shuffle("d", "--seed=1")
 
 
+def holders_of(cluster, dataset, blobs):
+    datasets = cluster.json("dataset", "list")["datasets"]
+    (owner,) = (one["id"] for one in datasets if one["name"] == dataset)
+    return [one for one in cluster.workers if any(one.dir.glob(f"blobs/{owner}/{blobs}"))]
+
+
+def switch_off_and_drain(cluster, workers):
+    def all_are_awaited():
+        report = json.loads(cluster.request("GET", "/v1/healing").body)
+        assert not report.get("drained")
+        waits = report.get("draining", {})
+        return all("it to answer" in waits.get(one.name, "") for one in workers)
+
+    for worker in workers:
+        worker.kill()
+    cluster.run("drain", *(one.name for one in workers))
+    wait_until(all_are_awaited, "the drains wait for their workers")
+
+
 def test_a_drain_moves_a_part_that_arrived_after_the_backup(start_cluster, tmp_path):
     cluster = start_cluster(workers=7)
     holders = restore_a_backup_from_before(1, cluster, tmp_path)
@@ -43,15 +65,34 @@ def test_a_drain_moves_a_part_that_arrived_after_the_backup(start_cluster, tmp_p
 
 
 def test_the_drain_of_silent_workers_waits_while_there_are_orphans(start_cluster, tmp_path):
-    def all_are_awaited():
-        report = cluster.request("GET", "/v1/healing").body
-        return report.count(b"it to answer") == 2 * len(holders)  # By name, and by id.
-
     cluster = start_cluster(workers=7)
     holders = restore_a_backup_from_before(0, cluster, tmp_path)
-    for worker in holders:
-        worker.kill()
-    cluster.run("drain", *(one.name for one in holders))
-    wait_until(all_are_awaited, "the drains wait for their workers")
+    switch_off_and_drain(cluster, holders)
     cluster.up()
     retire_and_restore(cluster, holders, tmp_path / "newer")
+
+
+@pytest.mark.parametrize(("part", "blobs"), [(0, "*"), (1, "block-1-*")], ids=["dataset", "part"])
+def test_so_it_does_if_only_they_hold_newer_data(start_cluster, tmp_path, part, blobs):
+    cluster = start_cluster(workers=7 if part else 13)
+    if part:
+        cluster.run("dataset", "add", "d", "-", "--part=0/2", input=b"b\n")
+    cluster.run("backup", tmp_path / "older")
+    cluster.run("dataset", "add", "d", "-", f"--part={part}/{part + 1}", input=b"c\n")
+    cluster.run("backup", tmp_path / "newer")
+    holders = holders_of(cluster, "d", blobs)
+    restore(cluster, tmp_path / "older")
+    switch_off_and_drain(cluster, holders)
+    cluster.up()
+    retire_and_restore(cluster, holders, tmp_path / "newer")
+
+
+def test_removing_orphans_releases_a_worker_that_is_gone(start_cluster, tmp_path):
+    cluster = start_cluster(workers=4)
+    cluster.run("backup", tmp_path / "empty")
+    cluster.run("dataset", "add", "d", "-", input=b"a\n")
+    gone = holders_of(cluster, "d", "*")[0]
+    restore(cluster, tmp_path / "empty")
+    switch_off_and_drain(cluster, [gone])
+    cluster.run("orphans", "--remove")
+    cluster.run("drain", gone.name, "--wait")

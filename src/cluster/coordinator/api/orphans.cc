@@ -5,6 +5,7 @@
 
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/heal/newer_data.h"
 #include "cluster/coordinator/heal/see.h"
 
 namespace eshuf {
@@ -44,7 +45,8 @@ Task<HttpResponse> List(CoordinatorContext& coordinator, const ApiCall& /*call*/
 Task<HttpResponse> Remove(CoordinatorContext& coordinator, const ApiCall& call) {
   Catalog& catalog = coordinator.catalog;
   const Orphans orphans = co_await FindOrphans(coordinator);
-  if (!orphans.workers.empty() && !orphans.census.knows_any()) {
+  const bool is_restored = (co_await catalog.meta.Get(keys::Of(keys::kLastRestore))).has_value();
+  if (!orphans.workers.empty() && !orphans.census.knows_any() && !is_restored) {
     throw Error(ErrorKind::kConflict,
                 "the metadata is empty, so this would delete all data; restore a backup first");
   }
@@ -56,6 +58,7 @@ Task<HttpResponse> Remove(CoordinatorContext& coordinator, const ApiCall& call) 
       throw Error(ErrorKind::kUnavailable, "the metadata has changed meanwhile");
     }
   }
+  co_await ClearAllWorkers(coordinator);
   co_return Describe(orphans, true);
 }
 

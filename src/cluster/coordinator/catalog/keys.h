@@ -57,6 +57,7 @@ inline constexpr std::string_view kWorkersAtBackup = "catalog/workers";
 inline constexpr std::string_view kLastRestore = "restore/last";  // The checksum, once it has ended
 inline constexpr std::string_view kRestoreTime = "restore/time";  // Of that end, in Unix seconds
 inline constexpr std::string_view kRestoredWhole = "restore/whole";  // It takes no more entries
+inline constexpr std::string_view kCleared = "restore/cleared";      // See heal/newer_data.h
 inline constexpr std::string_view kPieces = "restore/piece/";  // KEY/INDEX: part of a wide value
 inline constexpr std::string_view kBackups = "backup/";        // RANDOM, while a long one is taken
 inline constexpr std::string_view kDeleted = "deleted/";       // SLOT: the key of a deleted record

@@ -12,12 +12,13 @@ constexpr const char* kRebuildKeys = "healing/rebuild/";
 constexpr const char* kCopying = "its data to be copied to others";
 constexpr const char* kRestore =
     "a restore, since workers hold data that the metadata does not know; see `eshuf orphans`";
+constexpr const char* kNewerData =
+    "it to answer, since it may hold data that is newer than the restored backup. `eshuf orphans "
+    "--remove` gives up all such data";
 
 }  // namespace
 
-// The order matters. A writer that is not listed has either ended, so that the check sees its data,
-// or begins so late that it knows of the drain.
-Task<> DrainWatch::Update() {
+Task<> DrainWatch::FollowDrains() {
   const auto drains = co_await ListDrains(coordinator_->catalog.meta, coordinator_->fleet.roster);
   std::erase_if(states_, [&](const auto& state) { return !drains.contains(state.first); });
   for (const auto& [id, drain] : drains) {
@@ -25,6 +26,12 @@ Task<> DrainWatch::Update() {
       states_[id] = {
           .revision = drain.revision, .began = coordinator_->host.Now(), .waits_for = kCopying};
   }
+}
+
+// The order matters. A writer that is not listed has either ended, so that the check sees its data,
+// or begins so late that it knows of the drain.
+Task<> DrainWatch::Update() {
+  co_await FollowDrains();
   if (states_.empty()) co_return;
   const std::optional<Situation> situation =
       co_await ReadSituation(coordinator_->catalog.meta, coordinator_->fleet.roster);
@@ -40,6 +47,8 @@ Task<> DrainWatch::Update() {
   const Dependence before = co_await check_();
   const Writers writers = co_await ListWriters();
   const Dependence dependence = co_await check_();
+  // After the checks, which may have copied such data to workers that had none.
+  const std::set<std::string> in_doubt = co_await newer_data_->Update();
   const bool metadata_is_lost = co_await losses_.CountForgotten(*coordinator_) > 0;
   // They then wait for a machine that is leaving, so it must not wait for them.
   const Roster& roster = coordinator_->fleet.roster;
@@ -52,6 +61,7 @@ Task<> DrainWatch::Update() {
     const bool is_notice = state.revision < 0;
     state.waits_for = metadata_is_lost ? kRestore : WhyNeeded(id, is_notice, dependence);
     if (state.waits_for.empty()) state.waits_for = WhyNeeded(id, is_notice, before);
+    if (state.waits_for.empty() && in_doubt.contains(id)) state.waits_for = kNewerData;
     if (!state.waits_for.empty()) {
       state.older_writers.reset();
       continue;

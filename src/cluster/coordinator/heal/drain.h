@@ -8,6 +8,7 @@
 
 #include "cluster/coordinator/core/context.h"
 #include "cluster/coordinator/heal/loss_watch.h"
+#include "cluster/coordinator/heal/newer_data.h"
 #include "cluster/coordinator/heal/report.h"
 #include "cluster/protocol/load_timing.h"
 #include "runtime/base/task.h"
@@ -23,8 +24,8 @@ class DrainWatch {
   // Checks all data that is recorded when it is called.
   using Check = std::function<Task<Dependence>()>;
 
-  DrainWatch(CoordinatorContext& coordinator, Check check)
-      : coordinator_(&coordinator), check_(std::move(check)) {}
+  DrainWatch(CoordinatorContext& coordinator, NewerDataWatch& newer_data, Check check)
+      : coordinator_(&coordinator), newer_data_(&newer_data), check_(std::move(check)) {}
 
   Task<> Update();
 
@@ -32,11 +33,13 @@ class DrainWatch {
   [[nodiscard]] bool AnyWaits() const;
 
  private:
+  Task<> FollowDrains();
   Task<Writers> ListWriters();
   [[nodiscard]] std::string WhyNeeded(const std::string& id, bool is_notice,
                                       const Dependence& dependence) const;
 
   CoordinatorContext* coordinator_;
+  NewerDataWatch* newer_data_;
   Check check_;
   LossWatch losses_;
   DrainStates states_;

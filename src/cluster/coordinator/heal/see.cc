@@ -67,7 +67,7 @@ Task<> Stock::Ask(Fleet fleet, const Member& worker) {
       if (worker.drains()) owner.draining_part += part;
       owner.workers.push_back(worker.id());
     }
-    if (!page.more()) co_return;
+    if (!page.more()) co_return answered_.push_back(worker.id());
   }
 }
 

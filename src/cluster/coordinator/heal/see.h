@@ -28,6 +28,7 @@ class Stock {
   static Task<Stock> Take(Fleet fleet);
 
   [[nodiscard]] const Owner& Of(OwnerId owner) const;
+  [[nodiscard]] const std::vector<WorkerId>& answered() const { return answered_; }
   [[nodiscard]] const std::vector<WorkerId>& unanswered() const { return unanswered_; }
   [[nodiscard]] const std::unordered_map<OwnerId, Owner>& owners() const { return owners_; }
   [[nodiscard]] Instant begun() const { return begun_; }
@@ -37,6 +38,7 @@ class Stock {
 
   Instant begun_ = Instant::min();
   std::unordered_map<OwnerId, Owner> owners_;
+  std::vector<WorkerId> answered_;
   std::vector<WorkerId> unanswered_;
 };
 

@@ -16,6 +16,7 @@
 #include "cluster/coordinator/fleet/room_for_copies.h"
 #include "cluster/coordinator/heal/drain.h"
 #include "cluster/coordinator/heal/healer.h"
+#include "cluster/coordinator/heal/newer_data.h"
 #include "cluster/coordinator/heal/relief.h"
 #include "cluster/coordinator/heal/report.h"
 #include "cluster/coordinator/heal/unlisted.h"
@@ -59,7 +60,7 @@ class Rounds {
         board_(&board),
         healer_{.coordinator = coordinator, .rebuilder = rebuilder},
         agenda_(&healer_.agenda),
-        drains_(coordinator, [this] { return CheckAll(); }),
+        drains_(coordinator, newer_data_, [this] { return CheckAll(); }),
         reports_(*host_, *meta_) {}
 
   // Returns once a coordinator that hears more workers wants to take over.
@@ -76,6 +77,7 @@ class Rounds {
     tasks.Spawn(Repeat(kTick, [this] { return FollowSituation(); }));
     tasks.Spawn(Repeat(kTick, [this] { return drains_.Update(); }));
     tasks.Spawn(Repeat(kTick, [this] { return RescueUnlisted(); }));
+    tasks.Spawn(Repeat(kTick, [this] { return FollowNewerData(); }));
     tasks.Spawn(Repeat(kTick, [this] { return Review(); }));
     tasks.Spawn(Repeat(kTick, [this] { return EvenOut(); }));
     for (size_t lane = 0; lane < kLanes; ++lane) {
@@ -266,10 +268,16 @@ class Rounds {
     if (!situation || situation == checked_in_) co_return;
     checked_in_.reset();
     co_await Refresh();
+    (void)co_await Try(newer_data_.Follow());  // etcd may be full.
     checked_in_ = situation;
   }
 
   Task<> RescueUnlisted() { co_await unlisted_.Run(); }
+
+  Task<> FollowNewerData() {
+    co_await newer_data_.Follow();
+    co_await host_->Sleep(kStockPause + (kStockPauseForEachOwner * healer_.stock.owners().size()));
+  }
 
   // What is missing may be on any worker that does not answer. And of an owner whose list cannot
   // be read or changed, any blob may be needed.
@@ -375,6 +383,7 @@ class Rounds {
   Healer healer_;
   Agenda* agenda_;
   UnlistedRescue unlisted_{healer_};
+  NewerDataWatch newer_data_{healer_};
   DrainWatch drains_;
   ReportWriter reports_;
   Semaphore listing_{1};

@@ -9,6 +9,7 @@
 
 #include "cluster/coordinator/fleet/absence_timing.h"
 #include "cluster/coordinator/fleet/held_blobs.h"
+#include "cluster/coordinator/heal/newer_data.h"
 #include "cluster/protocol/load_blocks.h"
 #include "cluster/store/remote_blobs.h"
 #include "cluster/store/segment.h"
@@ -142,16 +143,6 @@ std::vector<std::string> PrefixesOfLoads(std::span<const ListedLoad> loads, Owne
     }
   }
   return prefixes;
-}
-
-// What was under way at a backup may have been finished since.
-Task<bool> MayBeNewerThanItsRecord(Healer& healer, const Census& census, OwnerId owner) {
-  if (census.IsOrphan(owner)) co_return true;
-  if (census.IsFinished(owner) || healer.agenda.Find({Holding::kDataset, owner}) != nullptr ||
-      healer.agenda.Find({Holding::kEpoch, owner}) != nullptr) {
-    co_return false;
-  }
-  co_return co_await healer.coordinator.catalog.owners.IsRestored(owner);
 }
 
 }  // namespace
