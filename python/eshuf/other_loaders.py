@@ -1,7 +1,8 @@
-"""Follows the loops of a `DataLoader` or `StatefulDataLoader` whose workers read an `EpochDataset`.
+"""Follows the loops of a `DataLoader` or `StatefulDataLoader` that reads an `EpochDataset`.
 
 Such a loader calls no dataset in the trainer's process, and its workers read ahead, so they cannot
-tell a look at one batch from a loop. So `follow` wraps the loaders' `__iter__` and `state_dict`.
+tell a look at one batch from a loop. Without workers, a `StatefulDataLoader` hides that a loop was
+left, since it keeps its iterator. So `follow` wraps the loaders' `__iter__` and `state_dict`.
 """
 
 import contextlib
@@ -20,6 +21,7 @@ from eshuf.batches import Batches
 from eshuf.comparison import Comparison, Reading, WrappedComparison
 from eshuf.fits import is_kept
 from eshuf.place import places_in
+from eshuf.position import LOOK_AFTER_A_LOOP
 
 _OWN_LOADER = "look at batches with a dataset and loader of their own, or use an EpochLoader"
 _AFTER_THE_END = (
@@ -57,6 +59,7 @@ class _Progress:
     readings: list[Reading]
     state: Any  # From which it resumed.
     repeats: bool  # It lacks a state that may be meant for it, so it can only be a look.
+    follows_more: bool  # An earlier loop has come further than one batch.
     given: int = 0  # Batches.
     has_ended: bool = False
     is_saved: bool = False  # After its first batch.
@@ -114,6 +117,9 @@ class _Loops:
             trains = last.given > 1 and len(others) < len(self.open)
             if last.repeats or not last.has_workers or (has_rival and not trains):
                 raise RuntimeError(_TWO_LOOPS)
+            is_single = last.given == 1 and not (last.has_ended or self.open)
+            if is_single and last.follows_more and not is_kept(self._loader()):
+                raise RuntimeError(LOOK_AFTER_A_LOOP)
             last.is_saved = last.given > 0
 
 
@@ -129,7 +135,7 @@ class _Loop(Iterator[Any]):
         self._loops = _loops[loader]
         self._crew = self._loops.crew  # Whose workers may yet report.
         self._comparison: Comparison | WrappedComparison = WrappedComparison(progress.readings)
-        if batches := _batches_of(loader):
+        if loader.num_workers and (batches := _batches_of(loader)):
             self._comparison = Comparison(batches, progress.start_in(batches))
 
     def __getattr__(self, name: str) -> Any:  # noqa: ANN401
@@ -189,8 +195,8 @@ def _telling_workers(loader: Any, crew: uuid.UUID | None) -> Iterator[None]:  # 
     elif state and state.get("_iterator_finished"):
         fault = ValueError(_AFTER_THE_END)
     faults = fault, under_accelerate.fault_of_state()
-    launch = loader_workers.Launch(loader_workers.address(), crew, *faults)
-    token = loader_workers.launch.set(launch)
+    address = loader_workers.address() if loader.num_workers else None
+    token = loader_workers.launch.set(loader_workers.Launch(address, crew, *faults))
     try:
         yield
     finally:
@@ -228,7 +234,11 @@ def _begin_loop(loader: Any, own_iter: Callable[[Any], Any]) -> _Loop:  # noqa: 
     for each in loops.open:
         each.progress.has_workers &= each._source is not source
     readings = [Reading(batches, 0, 0)] if batches else loops.crew.readings
-    loops.latest = _Progress(readings, loops.crew.state, loops.has_lost_state())
+    if batches and batches.epoch.is_in_series and not loader.num_workers:
+        readings = []  # The dataset keeps a loaded place through a look.
+    last = loops.latest
+    follows_more = bool(last and (last.follows_more or last.given > 1 or last.has_resumed()))
+    loops.latest = _Progress(readings, loops.crew.state, loops.has_lost_state(), follows_more)
     loops.crew.state, loops.is_launched = None, loader.persistent_workers
     loops.open.add(loop := _Loop(loader, source, loops.latest))
     weakref.finalize(loop, _after_loop, loops, loops.latest)
@@ -236,6 +246,8 @@ def _begin_loop(loader: Any, own_iter: Callable[[Any], Any]) -> _Loop:  # noqa: 
 
 
 def _give_state(loader: Any, own_state: Callable[[Any], Any]) -> Any:  # noqa: ANN401
+    if fault := under_accelerate.fault_of_state():
+        raise fault
     if loader._iterator is None:  # It starts the next loop's workers, to ask them.
         with _launching(loader):
             return own_state(loader)
@@ -250,10 +262,10 @@ def follow(reads_eshuf: Callable[[Any], bool]) -> None:
     def wrap(kind: type, name: str, around: Callable[[Any, Callable[[Any], Any]], Any]) -> None:
         @functools.wraps(own := getattr(kind, name))
         def method(loader: Any) -> Any:  # noqa: ANN401
+            if (loader.num_workers or kind is not DataLoader) and reads_eshuf(loader):
+                return around(loader, own)
             if not (loader.num_workers and isinstance(loader.dataset, IterableDataset)):
                 return own(loader)
-            if reads_eshuf(loader):
-                return around(loader, own)
             with _telling_workers(loader, None):  # They may come by a dataset in another way.
                 return own(loader)
 

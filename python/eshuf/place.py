@@ -32,6 +32,7 @@ class Place:
     ended: bool = False  # The loop over this pass was over.
     reused: bool = False  # A whole pass had come before it, or an earlier epoch had two.
     looked: bool = False  # A loop had been left after one batch.
+    may_be_look: bool = False  # The place is that of such a loop.
 
     def saved(self) -> State:
         rest = {name: value for name, value in vars(self).items() if name != "consumed"}

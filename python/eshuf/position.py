@@ -35,9 +35,14 @@ _TWO_LOOPS = (
     "a loop is open, and the state would be that of another loop, from which it would resume in "
     f"the wrong place: {_OWN_LOADER}"
 )
-_LOOK_AT_THE_END = (
-    "the state would be that of a loop of one batch after the pass had ended, and a resume from it "
-    f"would repeat the pass: {_OWN_LOADER}, or {_NUMBER_THE_PASSES}"
+LOOK_AFTER_A_LOOP = (
+    "the state would be that of a loop of one batch after a longer one, and if that was a look, a "
+    f"resume would repeat the pass: {_OWN_LOADER}. If it trained, save before you leave the loop, "
+    f"or {_NUMBER_THE_PASSES}"
+)
+_LOADED_A_LOOK = (
+    "the loaded state was saved after a loop of one batch, and this run makes such a loop too, so "
+    f"that batch may not have been trained on: resume from another checkpoint, and {_OWN_LOADER}"
 )
 _GIVEN_AWAY = (
     "the loaded state has this pass's number, and another loop has gone on from it, so this one "
@@ -58,7 +63,6 @@ class Cursor:
     pass_number: int | None = None
     is_saved: bool = False
     is_second: bool = False  # It began after its epoch was saved as done, so it must not train.
-    follows_whole: bool = False  # A loop has ended before it, in a pass that is known as one.
     took_rest: bool = False  # One batch used a loaded place up, and it was not asked for more.
     fault: str | None = None  # Why it may not go on.
 
@@ -77,6 +81,8 @@ class Position:
         self._latest: Cursor | None = None  # The loop that `_place` is of.
         self._loaded: Place | None = None  # Until a loop from there has gone past its first batch.
         self._tried = False  # A loop has begun at `_loaded`.
+        self._furthest = 0  # The records that any loop has come to under this pass's number.
+        self._has_looked = False  # In this run, and since the last save.
         self._pass_is_coming = False
         self._needs_number: str | None = None  # Why no other loop may begin in this pass.
 
@@ -133,7 +139,10 @@ class Position:
         if first is not None and place.first_pass is not None and first < place.first_pass:
             place = replace(place, first_pass=first, changes_loaders=True)
         reused = place.reused or self._passes.habits.repeats
-        return self.batches.named(replace(place, ended=self._has_ended(), reused=reused))
+        is_single = self._latest is not None and self._latest.given == 1 and not self.open_loops
+        ended = self._has_ended()
+        place = replace(place, ended=ended, reused=reused, may_be_look=is_single and not ended)
+        return self.batches.named(place)
 
     def save(self) -> Place:
         """The place for a checkpoint. From now on, a loop is refused if a resume from that
@@ -145,8 +154,8 @@ class Position:
             return place
         if latest.is_second:
             raise RuntimeError(_SECOND_PASS)
-        if latest.follows_whole and latest.given == 1 and not (self.open_loops or place.ended):
-            raise RuntimeError(_LOOK_AT_THE_END)
+        if place.may_be_look and place.consumed < self._furthest:
+            raise RuntimeError(LOOK_AFTER_A_LOOP)
         trains = latest.given > 1 and latest in self.open_loops
         rivals = [each for each in self._other_loops() if each.consumed != place.consumed]
         if not trains and any(each.given > 1 for each in rivals):
@@ -156,9 +165,9 @@ class Position:
         if place.ended:
             self._needs_number = _SECOND_PASS
             self._passes.is_done |= self._is_numbered_by_epoch()
-        elif latest.given == 1 and not self.open_loops:
+        elif place.may_be_look:
             self._needs_number = _SAVED_A_LOOK
-        latest.is_saved = True
+        latest.is_saved, self._has_looked = True, False
         return place
 
     def load(self, place: Place) -> None:
@@ -169,6 +178,7 @@ class Position:
         own = replace(place, pass_number=number, consumed=0)
         self._loaded, self._place, self._latest = place, own, None
         self.refusal, self._needs_number, self._tried = None, None, False
+        self._furthest = place.consumed if self.loaded else 0
         passes = self._passes
         passes.owed, passes.given_away = place, None
         passes.is_done = passes.has_skipped = False
@@ -185,7 +195,7 @@ class Position:
             other.unload()
 
     def unload(self) -> None:
-        self._loaded, self._needs_number = None, None
+        self._loaded, self._needs_number, self._furthest = None, None, 0
         self.rewind()
 
     def rewind(self, _number: int = 0) -> None:
@@ -195,9 +205,11 @@ class Position:
 
     def set_pass(self, number: int) -> None:
         before = self._place.pass_number
-        if before is None or number > before:
+        # A state without a number goes to a pass with any.
+        if self._needs_number != _SAVED_A_LOOK if before is None else number > before:
             self._needs_number = None
         if number != before:
+            self._furthest = 0
             self._enter_pass(number)
         self._pass_is_coming = True
         self._take_owed()
@@ -225,8 +237,6 @@ class Position:
     @contextmanager
     def in_loop(self, cursor: Cursor) -> Iterator[int]:
         """Begins a loop, and gives its start."""
-        is_one_pass = self._place.pass_number is not None or self._is_numbered_by_epoch()
-        cursor.follows_whole = is_one_pass and self._has_ended()
         start = cursor.consumed = self._begin() if cursor.consumed is None else cursor.consumed
         cursor.pass_number = self._place.pass_number
         cursor.is_second = self._is_numbered_by_epoch() and self._passes.is_done
@@ -281,7 +291,7 @@ class Position:
         if cursor.took_rest and cursor is self._latest and not (cursor.is_saved or self.unbegun):
             self._needs_number = _AFTER_ONE_BATCH
         if cursor.given == 1 and self.batches.count(cursor.consumed or 0) and not self.open_loops:
-            self._place = replace(self._place, looked=True)
+            self._place, self._has_looked = replace(self._place, looked=True), not cursor.is_saved
             self._needs_number = _SAVED_A_LOOK if cursor.is_saved else self._needs_number
         if cursor is self._latest:
             self._pass_over_look()
@@ -317,6 +327,8 @@ class Position:
             return _GIVEN_AWAY if is_gone else None
         if self._passes_to_loaded() > 0:
             return None
+        if saved.may_be_look and self._has_looked:
+            return _LOADED_A_LOOK
         left = self.batches.count(saved.consumed)
         is_clear = (number is not None and left > 0) or (by_epoch and left > 1)
         if self._tried and saved.consumed and not is_clear and not self.open_loops:
@@ -371,6 +383,7 @@ class Position:
     def pass_batch(self, cursor: Cursor, start: int) -> None:
         cursor.consumed = min(start + self.batches.global_batch_size, len(self.batches.epoch))
         cursor.given += 1
+        self._furthest = max(self._furthest, cursor.consumed)
         self._describe(cursor)
         if self._loaded and self._is_whole_rest(cursor) and not self._is_numbered_by_epoch():
             cursor.took_rest = start > 0

@@ -26,14 +26,25 @@ def prepared_loader() -> Any:  # noqa: ANN401
 
 
 def fault_of_state() -> RuntimeError | None:
-    """If a prepared loader on several processes is calling. It saves a dataset's state from
-    several batches ahead, or from a process that does not read."""
-    if not divides() or caller("DataLoaderAdapter", "accelerate") is None:
+    """If a prepared loader is calling whose state would be wrong. On several processes, it saves a
+    dataset's from several batches ahead, or from a process that does not read. On one, it keeps
+    that of its latest loop, and does not show when it is saved or how many batches were taken."""
+    if not runs() or (loader := caller("DataLoaderAdapter", "accelerate")) is None:
         return None
-    return RuntimeError(
-        "on several ranks, Accelerate's use_stateful_dataloader would lose batches at a resume: "
-        "use an EpochLoader and a Bookmark"
-    )
+    if divides():
+        return RuntimeError(
+            "on several ranks, Accelerate's use_stateful_dataloader would lose batches at a "
+            "resume: use an EpochLoader and a Bookmark"
+        )
+    # Accelerate lists a loader once for each of its loops that has not ended.
+    unended = sys.modules["accelerate.state"].GradientState().dataloader_references
+    if sum(each is loader for each in unended) > 1:
+        return RuntimeError(
+            "with Accelerate's use_stateful_dataloader, this loop and one that has not ended would "
+            "share a state, and a resume could repeat batches: let each loop run to its end and "
+            "look with a loader that is not prepared, or use an EpochLoader and a Bookmark"
+        )
+    return None
 
 
 class LoopEnd:

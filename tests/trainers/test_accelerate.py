@@ -134,7 +134,9 @@ def test_one_state_goes_to_one_loader(epochs, tmp_path):
 @pytest.mark.parametrize("later", [False, True])
 @pytest.mark.parametrize("done", [1, 3])
 def test_no_loop_outlasts_load_state(epochs, tmp_path, later, done):
-    framework, loader = saved_after_one_batch(epochs[0], tmp_path)
+    (loader := (framework := Accelerate(tmp_path)).make(epochs[0])).set_epoch(0)
+    take(loader, 1)
+    framework.save()
     loader.set_epoch(1)
     take(loop := iter(framework.make(epochs[1]) if later else loader), done)
     framework.restore()
