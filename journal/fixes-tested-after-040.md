@@ -35,5 +35,5 @@ it has shown that 0.4.0 lacks it, and has picked the commit by reading.
 - A disk that takes over a second to give its error passes a load's test. Restarting the only metadata host while all workers have notice ends those notices.
 - A coordinator that is cut off from the workers a third time held its jobs for 28 s, in 2 of 3 runs. Under stalls of 15 s, a tester saw no commit within 210 s.
 - Teams of one name from 0.4.0 share one mark of removal. `team rm` after restoring an older backup may strand that team's data.
-- A `Bookmark` over folders that come in turn, with two numbered passes each, resumed wrongly at 6 of 21 steps. A save just after a look, with no loop open, resumed wrongly.
+- A `Bookmark` over [folders that come in turn](bugs/bookmark-over-folders-in-turn.md), with two numbered passes each, resumed wrongly at 6 of 21 steps. So did [a save just after a look](bugs/saved-look-without-a-loop.md), with no loop open.
 - `test_a_load_that_fits_outlasts_a_killed_one_of_its_part` passes even if the load is charged in full.

@@ -18,6 +18,8 @@ folders, and a number that does not rise means passes. A first draft also conclu
 Where both kinds make the same calls, the bookmark errs low, and the wrong folder is then refused. That happens to a run that counts passes and gives each folder two, and to
 one that counts folders from 1 and passes from 0. A bookmark of 0.4.0 whose two numbers were equal no longer goes on counting passes, since a run that counts folders then lost its epoch.
 
+**Third fix.** Folders that come in turn defeated that too, so [the guess is gone](bookmark-over-folders-in-turn.md).
+
 **Cost.** A run over folders from 1 on, whose passes begin at 0 in each, is told 0 in its first pass. It needs the `max(1, bookmark.epoch)` that its first start needs.
 
 **Test.** `test_a_bookmark_resumes_whether_a_run_counts_folders_or_passes` and `test_a_run_resumes_twice_after_a_bookmark_of_0_4_0`, which resume from every step.

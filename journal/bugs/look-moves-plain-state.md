@@ -31,7 +31,7 @@ takes the last batch from a loaded state, and is dropped with no such call, no s
 That also refuses a run that counts its steps with `islice`, resumes with one left, and numbers no passes. It makes the very calls of the look.
 
 Two looks remain for which no fix is possible. With no batch left, `next(iter(loader), None)` makes the calls of the empty `for` that the manual describes. And a look whose iterator
-is kept, as torchdata's without workers always is, makes those of a run that calls `next` once for each step. In both, the manual of 0.4.0 says that the next loop is whole, and warns of such a look.
+is kept makes those of a run that calls `next` once for each step. In both, the manual of 0.4.0 says that the next loop is whole, and warns of such a look.
 Both need a folder, no numbers, and a look that the run which saved did not take.
 
 The tests are those named `test_a_look_that_only_the_resume_takes_*`.
@@ -39,4 +39,4 @@ The tests are those named `test_a_look_that_only_the_resume_takes_*`.
 A look after a pass had ended, followed by a save, made a resume repeat that pass. In a numbered pass, or within `epochs`, that save is now refused.
 The test is `test_a_look_after_the_end_of_a_pass_is_not_saved`.
 
-Accelerate's prepared loader reads one batch ahead, so a look through it takes two, and passes for a loop. An independent tester (a model) found that. Nothing has been tried yet: see `tests/open/test_open_prepared_looks.py`.
+Accelerate's prepared loader reads one batch ahead, so a look through it takes two, and passes for a loop. An independent tester (a model) found that. It is [now refused](look-through-a-prepared-loader.md).

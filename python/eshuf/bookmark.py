@@ -2,15 +2,12 @@
 
 import contextlib
 import json
-import logging
 import weakref
 from collections.abc import Mapping
 from dataclasses import replace
 from typing import TYPE_CHECKING, Any, TypeVar
 
-from eshuf.batches import Batches
 from eshuf.match import Match
-from eshuf.passes import LACKS_EPOCH, lacking_epoch
 from eshuf.place import Place
 from eshuf.position import Position
 
@@ -19,7 +16,20 @@ if TYPE_CHECKING:
 
 Loader = TypeVar("Loader", bound="EpochLoader")
 
-_NOT_RESUMED = f"no loop has gone on from the loaded state. {LACKS_EPOCH}"
+_LACKS_EPOCH = (
+    "eshuf 0.4.0 saved this Bookmark with the number of its pass in the place of its epoch's: if "
+    "the run counts by the numbers that it gives set_epoch, begin at bookmark.pass_number, and "
+    "otherwise begin this resume by hand at the epoch that has that pass"
+)
+_OTHER_EPOCH = (
+    "the Bookmark has loaded a state that is not of this loader's epoch: begin at bookmark.epoch, "
+    "have it follow that epoch's loader, and give set_epoch the same numbers in every run"
+)
+_KEY_LENGTH = 16  # Of an order's hash.
+
+
+def _key(place: Place) -> str:
+    return str(place.order)[:_KEY_LENGTH]
 
 
 def _progress(position: Position) -> object:
@@ -33,26 +43,29 @@ class Bookmark:
     def __init__(self) -> None:
         self._loader: EpochLoader | None = None
         self._saved: dict[str, Any] | None = None  # Loaded, and no loop has gone on from it yet.
-        # Whether the program takes `epoch` for the number of a pass. None until folders show it.
-        self._counts_passes: bool | None = None
+        self._is_in_series = False  # The loader's epoch was, when it was followed.
+        # Outside a series, the first and last pass over each epoch that the run has left.
+        self._made: dict[str, list[int]] = {}
         self._loops = 0  # Those of the loader when it was given that.
         self._left = weakref.WeakKeyDictionary[Position, object]()  # Where earlier loaders were.
 
     @property
     def epoch(self) -> int:
-        """The number of the epoch to begin with. If the run's folders do not have the numbers that
-        it counts by, it is that which `set_epoch` was given. Until they show that, it is the lower
-        of the two, which leaves nothing out whichever the run counts."""
-        number = int(self._state()["epoch"])
-        if self._state().get("pass") and self not in lacking_epoch:  # Only 0.4.0 had that key.
-            lacking_epoch.add(self)
-            self._report = weakref.finalize(self, logging.getLogger("eshuf").error, _NOT_RESUMED)
-        return number
+        """The number of the epoch to begin with. Outside `Client.epochs` a run may count its
+        passes instead, so it is the pass's number if that is lower. Passes that the run has made
+        are then empty, so nothing is lost or repeated whichever it counts."""
+        state, place = self._state(), self._place()
+        if not state.get("pass"):  # Only 0.4.0 had that key.
+            return int(state["epoch"])
+        if self._loader is None or not (batches := self._loader.dataset.batches).has(place):
+            raise RuntimeError(_LACKS_EPOCH)
+        return self._number_of(batches.named(place))
 
-    def _end_doubt(self) -> None:
-        if self in lacking_epoch:
-            lacking_epoch.remove(self)
-            self._report.detach()
+    def _number_of(self, place: Place) -> int:
+        number, own = place.epoch or 0, place.pass_number
+        if own is None or self._is_in_series or any(own <= x for _, x in self._made.values()):
+            return number
+        return min(number, own)
 
     @property
     def pass_number(self) -> int:
@@ -66,40 +79,30 @@ class Bookmark:
 
     def follow(self, loader: Loader) -> Loader:
         """Makes this the loader that trains, and returns it. It gets a loaded state, which must be
-        of its epoch."""
-        batches, latest = loader.dataset.batches, self._place()
-        if self._loader is not None and not batches.has(latest):
-            self._loader.dataset.batches.epoch.passes.check_nothing_is_owed()
-        self._note_epoch(batches, latest)
-        loader._position.has_bookmark = True
+        of its epoch, unless the run has made numbered passes over that epoch before."""
+        position, last = loader._position, self._loader
+        position.has_bookmark = True
         if saved := self._waiting():
-            if self._loader is not None:
-                self._loader._position.unload()
+            if last is not None:
+                last._position.refusal = None
+                last._position.unload()
             self._give(saved, loader)
-        elif self._loader is not None and self._loader is not loader and batches.has(latest):
-            loader._position.go_on_after(self._loader._position)
-        self._end_doubt()
-        if self._loader is not None:
-            self._left[self._loader._position] = _progress(self._loader._position)
-        self._left.pop(loader._position, None)
+        elif last is not None and last is not loader:
+            if position.batches.has(place := last._position.place()):
+                position.go_on_after(last._position)
+            elif place.pass_number is not None and not self._is_in_series:
+                self._made[_key(place)] = [self._first_pass(place), place.pass_number]
+        if last is not None:
+            self._left[last._position] = _progress(last._position)
+        self._left.pop(position, None)
         loader.dataset._followed = True
-        self._loader, self._loops = loader, loader._position.loops
+        self._is_in_series = position.batches.epoch.is_in_series
+        self._loader, self._loops = loader, position.loops
         return loader
 
-    def _note_epoch(self, batches: Batches, latest: Place) -> None:
-        if batches.epoch.is_in_series:
-            self._counts_passes = False
-        elif latest.epoch is None or batches.has(latest):
-            if self in lacking_epoch and batches.epoch.number != self.epoch:
-                self._counts_passes = True  # The number of a pass has led it to this folder.
-        elif batches.epoch.number == latest.epoch:
-            self._counts_passes = True
-        elif latest.first_pass != latest.pass_number:  # Each folder has several passes.
-            self._counts_passes = False
-        elif batches.epoch.number < latest.epoch:
-            self._counts_passes = True
-        elif latest.pass_number == latest.epoch == batches.epoch.number - 1:
-            self._counts_passes = bool(self._counts_passes)
+    def _first_pass(self, place: Place) -> int:
+        """Of all that the run has made over this epoch, to which it may have come back."""
+        return min([place.first_pass or 0, *self._made.get(_key(place), [])])
 
     def state_dict(self) -> dict[str, str]:
         """One text, since torch.distributed.checkpoint loads only the keys that it expects."""
@@ -114,27 +117,30 @@ class Bookmark:
 
     def load_state_dict(self, state: Mapping[str, str]) -> None:
         self._saved = saved = json.loads(state["bookmark"])
-        self._counts_passes = saved.get("counts_passes")
-        self._end_doubt()
+        self._made = dict(saved.get("made", {}))
         if self._loader is not None:
             position = self._loader._position
             position.end_loops()
             self._loops = position.loops
-            position.refusal = (
-                "the Bookmark has loaded a state that is not of this loader's epoch: begin at "
-                "bookmark.epoch, and have it follow that epoch's loader"
-            )
+            position.refusal = _OTHER_EPOCH
             with contextlib.suppress(ValueError):
                 self._load(saved, self._loader)
 
     def _load(self, saved: dict[str, Any], loader: "EpochLoader") -> None:
+        position = loader._position
+        own = position.batches.named(Place())
+        if _key(own) in self._made and not position.batches.has(Place.read(saved)):
+            first, last = self._made[_key(own)]
+            position.load(replace(own, first_pass=first, pass_number=last + 1))
+            position.refusal = _OTHER_EPOCH  # Of any pass but those, which are empty.
+            return
         # A run that does not number its passes as its epochs may go through earlier ones again.
         is_apart = saved.get("pass") not in (None, loader.dataset.batches.epoch.number)
         try:
             loader.load_state_dict(saved | {"first_pass": 0} if is_apart else saved)
         except ValueError as error:
             if "pass" in saved:
-                error.add_note(LACKS_EPOCH)
+                error.add_note(_LACKS_EPOCH)
             raise
 
     def _give(self, saved: dict[str, Any], loader: "EpochLoader") -> None:
@@ -156,13 +162,10 @@ class Bookmark:
         if self._loader is None:
             return {"epoch": 0}
         place = self._loader._position.place()
-        number = place.epoch or 0
-        if self._counts_passes:
-            number = place.pass_number or number
-        elif self._counts_passes is None and place.pass_number is not None:
-            number = min(number, place.pass_number)
-            place = replace(place, first_pass=min(number, place.first_pass or 0))
-        return {**place.saved(), "epoch": number, "counts_passes": self._counts_passes}
+        number = self._number_of(place)
+        if place.pass_number is not None and not self._is_in_series:
+            place = replace(place, first_pass=min(number, self._first_pass(place)))
+        return {**place.saved(), "epoch": number, "made": self._made}
 
     def _place(self) -> Place:
         state = self._state()

@@ -311,7 +311,8 @@ class Position:
             self.held = held if self.batches.count(held) else None  # It may cycle.
             return held
         self._take_owed()
-        if fault := self.refusal or (not self.kept_by_trainer and self._doubt()):
+        refusal = self.refusal if self._passes_to_loaded() <= 0 else None
+        if fault := refusal or (not self.kept_by_trainer and self._doubt()):
             raise RuntimeError(fault)
         self.rewind()
         return self.start()

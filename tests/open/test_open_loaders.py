@@ -1,7 +1,6 @@
 """Open bugs of the loaders for PyTorch."""
 
 import contextlib
-import json
 
 import pytest
 from open_bugs import open_bug, the_bug
@@ -43,16 +42,6 @@ def dataset(eshuf, tmp_path):
     return EpochDataset(open_folder(tmp_path / "epoch"), 1, tail="drop")
 
 
-@open_bug("that release saved the number of the pass in the place of the epoch's")
-def test_a_bookmark_of_0_4_0_with_a_numbered_pass_names_its_epoch(dataset):
-    from eshuf.torch import Bookmark
-
-    old = {"manifest": dataset.batches.epoch.digest, "consumed": 3, "pass": 1, "epoch": 1}
-    (bookmark := Bookmark()).load_state_dict({"bookmark": json.dumps(old)})
-    with the_bug():
-        assert bookmark.epoch == 0
-
-
 @open_bug("it makes the calls of a run that takes the empty rest of its pass, and begins the next")
 def test_a_look_that_only_the_resume_takes_after_its_last_batch_repeats_nothing(dataset):
     from eshuf.torch import EpochLoader
@@ -61,6 +50,17 @@ def test_a_look_that_only_the_resume_takes_after_its_last_batch_repeats_nothing(
     next(iter(loader), None)
     with contextlib.suppress(RuntimeError), the_bug():
         assert [*loader] == []
+
+
+@open_bug("it makes the calls of a run that leaves its loop after one step, and saves")
+def test_a_run_that_ends_after_saving_a_look_loses_no_batch(dataset):
+    from eshuf.torch import EpochLoader
+
+    first, second = EpochLoader(dataset), EpochLoader(dataset)
+    next(iter(first))
+    with contextlib.suppress(RuntimeError), the_bug():
+        second.load_state_dict(first.state_dict())
+        assert len([*second]) == 10
 
 
 @open_bug("without the run's match, an epoch with other exclusions may be another run's")

@@ -144,26 +144,55 @@ PLANS = {
     "always pass 0": lambda first: [(n, 0) for n in range(first, 3)],
     "in another order": lambda first: [([0, 2, 1][n], n) for n in range(first, 3)],
     "backwards": lambda first: [(2 - n, n) for n in range(first, 3)],
+    "two passes over each": lambda first: [(n // 2, n) for n in range(first, 6)],
+    "in turn": lambda first: [(n % 2, n) for n in range(first, 5)],
+    "in turn, two passes each": lambda first: [(n // 2 % 2, n) for n in range(first, 7)],
+    "in turn, counting turns": lambda first: [(n // 2 % 2, n) for n in range(2 * first, 8)],
+    "a second round": lambda first: [([0, 0, 1, 2, 1, 2, 2][n], n) for n in range(first, 7)],
+    "passes from 0, folders from 1": lambda first: [(n, n - 1) for n in range(max(1, first), 3)],
 }
 
 
-def bookmarked_steps(folders, plan, saved=None):
+def bookmarked_steps(folders, plan, saved=None, first="epoch", keeps_loaders=False):
     bookmark, steps = loaded(saved), []
-    for folder, number in PLANS[plan](bookmark.epoch):
-        (loader := bookmark.follow(loader_of(open_folder(folders[folder])))).set_epoch(number)
+    kept = [loader_of(open_folder(folder)) for folder in folders]
+    for folder, number in PLANS[plan](getattr(bookmark, first)):
+        loader = kept[folder] if keeps_loaders else loader_of(open_folder(folders[folder]))
+        bookmark.follow(loader).set_epoch(number)
         steps += [(batch.tolist(), bookmark.state_dict()) for batch in loader]
     return steps
 
 
-def check_every_resume(folders, plan, steps):
+def check_every_resume(folders, plan, steps, **options):
+    """Each is saved after a batch, and resumed again."""
     for done, (_, saved) in enumerate(steps, 1):
-        rest = bookmarked_steps(folders, plan, saved)
+        rest = bookmarked_steps(folders, plan, saved, **options)
         assert [x for x, _ in rest] == [x for x, _ in steps[done:]], done
+        again = rest and bookmarked_steps(folders, plan, rest[0][1], **options)
+        assert [x for x, _ in again] == [x for x, _ in rest[1:]], done
 
 
 @pytest.mark.parametrize("plan", PLANS)
-def test_a_bookmark_resumes_whether_a_run_counts_folders_or_passes(folders, plan):
+@pytest.mark.parametrize("keeps_loaders", [False, True])
+def test_a_bookmark_resumes_whether_a_run_counts_folders_or_passes(folders, plan, keeps_loaders):
+    steps = bookmarked_steps(folders, plan, keeps_loaders=keeps_loaders)
+    check_every_resume(folders, plan, steps, keeps_loaders=keeps_loaders)
+
+
+@pytest.mark.parametrize("plan", ["folders from 0 on", "in turn, two passes each", "backwards"])
+def test_a_bookmark_resumes_over_folders_that_all_have_one_number(eshuf, tmp_path, plan):
+    records = b"".join(b"%d\n" % x for x in range(COUNT))
+    for seed in "012":
+        eshuf.run("shuffle", "-", "-o", tmp_path / seed, "--seed", seed, input=records)
+    folders = [tmp_path / seed for seed in "012"]
     check_every_resume(folders, plan, bookmarked_steps(folders, plan))
+
+
+def test_a_new_pass_over_an_earlier_folder_is_refused_before_the_saved_one(folders, epochs):
+    bookmark = loaded(bookmarked_steps(folders, "in turn")[3][1])
+    (loader := bookmark.follow(loader_of(epochs[0]))).set_epoch(2)
+    with pytest.raises(RuntimeError, match="not of this loader's epoch"):
+        next(iter(loader))
 
 
 @pytest.mark.parametrize(
@@ -171,34 +200,34 @@ def test_a_bookmark_resumes_whether_a_run_counts_folders_or_passes(folders, plan
     [
         *itertools.product(["passes over folder 0", "passes over folder 1", "backwards"], range(3)),
         ("folders from 0 on", 0),
+        ("in turn, two passes each", 5),
     ],
 )
 def test_a_run_resumes_twice_after_a_bookmark_of_0_4_0(folders, epochs, plan, number):
     saved = bookmark_of_0_4_0(epochs[PLANS[plan](0)[number][0]], number)
-    steps, whole = bookmarked_steps(folders, plan, saved), bookmarked_steps(folders, plan)
+    steps = bookmarked_steps(folders, plan, saved, "pass_number" if number else "epoch")
+    whole = bookmarked_steps(folders, plan)
     assert [x for x, _ in steps] == [x for x, _ in whole[3 * number + 1 :]]
-    check_every_resume(folders, plan, steps)
+    has_lost_folders = number > 0 and not plan.startswith("passes over folder")
+    check_every_resume(folders, plan, steps, first="pass_number" if has_lost_folders else "epoch")
 
 
 def test_a_bookmark_of_0_4_0_that_lacks_its_epoch_is_refused_until_that_is_given(series):
     bookmark = loaded(bookmark_of_0_4_0(next(series(1)), 3))
+    with pytest.raises(RuntimeError, match="by hand"):
+        range(bookmark.epoch, 3)
     with pytest.raises(ValueError, match="by hand"):
-        next(series(*range(bookmark.epoch, 3)), None)
-    with pytest.raises(ValueError, match="by hand"):
-        bookmark.follow(loader_of(next(series(bookmark.epoch))))
+        bookmark.follow(loader_of(next(series(bookmark.pass_number))))
     for epoch in series(1):
         loader = bookmark.follow(loader_of(epoch))
         assert [loader.set_epoch(number) or len([*loader]) for number in (2, 3)] == [0, 2]
     assert (bookmark.epoch, [*series()]) == (1, [])
 
 
-@pytest.mark.parametrize("number", [1, 3])
-def test_a_run_over_folders_that_such_a_bookmark_leaves_idle_says_so(epochs, caplog, number):
-    bookmark = loaded(bookmark_of_0_4_0(epochs[1], number))
-    for epoch in epochs[bookmark.epoch :]:
-        list(bookmark.follow(loader_of(epoch)))
-    del bookmark
-    assert ("no loop has gone on" in caplog.text) == (number == 3)
+def test_a_bookmark_of_0_4_0_has_its_epoch_once_it_follows_that_loader(epochs):
+    loader = (bookmark := Bookmark()).follow(loader_of(epochs[1]))
+    bookmark.load_state_dict(bookmark_of_0_4_0(epochs[1], 2))
+    assert [loader.set_epoch(n) or len([*loader]) for n in range(bookmark.epoch, 4)] == [0, 2, 3]
 
 
 def test_phases_remove_their_epochs_from_before_a_takedown(series, cluster, name):

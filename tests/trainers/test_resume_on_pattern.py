@@ -98,7 +98,7 @@ def test_workers_from_before_the_load_do_not_read_the_new_match(cluster, name, g
         return EpochLoader(dataset, numbers, num_workers=1, persistent_workers=True)
 
     first = make()
-    next(iter(first))
+    next(_loop := iter(first))
     grow()
     second = make()
     next(iter(second))
