@@ -238,7 +238,8 @@ def _begin_loop(loader: Any, own_iter: Callable[[Any], Any]) -> _Loop:  # noqa: 
         readings = []  # The dataset keeps a loaded place through a look.
     last = loops.latest
     follows_more = bool(last and (last.follows_more or last.given > 1 or last.has_resumed()))
-    loops.latest = _Progress(readings, loops.crew.state, loops.has_lost_state(), follows_more)
+    repeats = loader.num_workers > 0 and loops.has_lost_state()
+    loops.latest = _Progress(readings, loops.crew.state, repeats, follows_more)
     loops.crew.state, loops.is_launched = None, loader.persistent_workers
     loops.open.add(loop := _Loop(loader, source, loops.latest))
     weakref.finalize(loop, _after_loop, loops, loops.latest)

@@ -31,6 +31,10 @@ _SAVED_A_LOOK = (
     "the state was saved after a loop of one batch, and a resume from it would skip a batch of "
     f"this loop: {_OWN_LOADER}, or {_NUMBER_THE_PASSES}"
 )
+_AFTER_A_PREVIEW = (
+    "the last loop took the loaded state, and was left early and without a save, so this one would "
+    f"begin the pass again: {_OWN_LOADER}, or {_NUMBER_THE_PASSES}"
+)
 _TWO_LOOPS = (
     "a loop is open, and the state would be that of another loop, from which it would resume in "
     f"the wrong place: {_OWN_LOADER}"
@@ -63,6 +67,7 @@ class Cursor:
     pass_number: int | None = None
     is_saved: bool = False
     is_second: bool = False  # It began after its epoch was saved as done, so it must not train.
+    resumes_pass: bool = False  # From a loaded place, in a pass that is known as one.
     took_rest: bool = False  # One batch used a loaded place up, and it was not asked for more.
     fault: str | None = None  # Why it may not go on.
 
@@ -240,6 +245,9 @@ class Position:
         start = cursor.consumed = self._begin() if cursor.consumed is None else cursor.consumed
         cursor.pass_number = self._place.pass_number
         cursor.is_second = self._is_numbered_by_epoch() and self._passes.is_done
+        is_one_pass = cursor.pass_number is not None or self._is_numbered_by_epoch()
+        is_alone = not (self.open_loops or self.kept_by_trainer)
+        cursor.resumes_pass = is_one_pass and start > 0 and is_alone
         self.unbegun.discard(cursor)
         self.open_loops.add(cursor)
         self._pass_is_coming = False
@@ -290,7 +298,10 @@ class Position:
     def _after_loop(self, cursor: Cursor) -> None:
         if cursor.took_rest and cursor is self._latest and not (cursor.is_saved or self.unbegun):
             self._needs_number = _AFTER_ONE_BATCH
-        if cursor.given == 1 and self.batches.count(cursor.consumed or 0) and not self.open_loops:
+        is_left = self.batches.count(cursor.consumed or 0) > 0 and not self.open_loops
+        if is_left and cursor.given > 1 and cursor.resumes_pass and not cursor.is_saved:
+            self._needs_number = _AFTER_A_PREVIEW
+        if is_left and cursor.given == 1:
             self._place, self._has_looked = replace(self._place, looked=True), not cursor.is_saved
             self._needs_number = _SAVED_A_LOOK if cursor.is_saved else self._needs_number
         if cursor is self._latest:
@@ -363,6 +374,8 @@ class Position:
         if cursor.fault:
             raise RuntimeError(cursor.fault)
         cursor.took_rest = False
+        if cursor.given > 1 and cursor.pass_number == self._place.pass_number:
+            self._describe(cursor)
         if cursor.given == 1 and not self.kept_by_trainer:
             self._note_reader()
         if cursor.given or self.kept_by_trainer or self._is_whole_rest(cursor):

@@ -1,6 +1,7 @@
 """Open bugs of the loaders for PyTorch."""
 
 import contextlib
+from itertools import islice
 
 import pytest
 from open_bugs import open_bug, the_bug
@@ -50,6 +51,20 @@ def test_a_look_that_only_the_resume_takes_after_its_last_batch_repeats_nothing(
     next(iter(loader), None)
     with contextlib.suppress(RuntimeError), the_bug():
         assert [*loader] == []
+
+
+@open_bug("it makes the calls of a run that cuts its passes short")
+@pytest.mark.parametrize("moment", ["after a load", "before a save"])
+def test_a_preview_of_two_batches_of_the_training_loader_repeats_nothing(dataset, moment):
+    from eshuf.torch import EpochLoader
+
+    first, second = EpochLoader(dataset), EpochLoader(dataset)
+    list(islice(first, 5))
+    with contextlib.suppress(RuntimeError), the_bug():
+        list(islice(first, 2 * (moment == "before a save")))
+        second.load_state_dict(first.state_dict())
+        list(islice(second, 2 * (moment == "after a load")))
+        assert len([*second]) == 5
 
 
 @open_bug("it makes the calls of a run that leaves its loop after one step, and saves")

@@ -77,6 +77,23 @@ def test_a_run_that_looks_does_not_resume_from_its_look(make, looks_first, has_b
         take(second)
 
 
+@pytest.mark.parametrize("numbered", [False, True], ids=["in a series", "numbered"])
+def test_a_preview_of_a_loaded_state_does_not_make_its_pass_come_again(epochs, numbered):
+    epochs[0].is_in_series = not numbered
+    (loader := loader_of(epochs[0], 10)).load_state_dict(loader.dataset.batches.state(40))
+    if numbered:
+        loader.set_epoch(0)
+    take(loader, 3)
+    with pytest.raises(RuntimeError, match="begin the pass again"):
+        take(loader)
+
+
+def test_a_preview_within_the_last_step_does_not_outlast_its_loop(make):
+    for _ in (loader := make()):
+        take(loader, 2)
+    assert loader.state_dict()["consumed"] == 100
+
+
 def test_a_look_within_a_stateful_loop_without_workers_leaves_its_state(make):
     first, second = (StatefulDataLoader(make().dataset, None) for _ in range(2))
     second.load_state_dict([(next(iter(first)), first.state_dict()) for _ in first][3][1])
