@@ -1,11 +1,16 @@
-# A restore fails an epoch that committed under its second token
+# A restore failed an epoch that had committed under its second token
 
 **Found by** an independent tester (a model).
 
 **How it showed.** The first token was revoked, the job committed, and the cluster was stopped at once. After a restore the job had failed.
 
-**Cause.** The mark of such a commit reaches the workers up to 5 s later.
+**Cause.** The backup knew only the first token, and the mark of the commit reached the workers up to 5 s later. A job that had not committed yet had no mark at all.
 
-**Fix.** None yet.
+**Fix.** The second submission leaves the mark, and not the commit. It matters only once the first token is revoked, and that is confirmed only when the workers have all marks. The mark ends with the
+token's id, since the token may be newer than the backup, and the job must still fail when that one is revoked too.
 
-**Test.** `tests/open/test_open_two_tokens.py` is expected to fail.
+**Test.** `test_a_restore_knows_of_a_second_token_that_its_backup_lacks`.
+
+**Cost.** 64 bytes on each worker for each further token of a job.
+
+**Not taken.** Confirming a mark before the commit would make commits wait for witnesses, and let a job outlast a withdrawal that came in between.

@@ -22,5 +22,5 @@ it no longer waits for one answer before it sends its 17th request.
 **Not taken.** Asking whether a job is older than the last backup would spare more requests, but a backup of a full etcd cannot record its time.
 
 **A tester (a model) broke this fix.** An epoch whose removal by `--keep-last` had to wait was already marked as ended, and vanished at a later drain or restore although it was wanted again.
-The janitor now counts the live machines before it tells any, and having told them always removes it (`test_an_expiry_that_must_wait_leaves_no_mark`). `rm A B` never asked for B while A was unconfirmed, and now
+The janitor now counts the live machines before it tells any, and having told them [always removes it in the end](retention-removes-without-witnesses.md) (`test_an_expiry_that_must_wait_leaves_no_mark`). `rm A B` never asked for B while A was unconfirmed, and now
 asks as `drain` does. New machines beside a silent majority confirm nothing either. That stays, since a restore on the old ones would not hear of them.

@@ -12,5 +12,5 @@
 
 **Cost.** One write for each further token.
 
-**What failed.** A tester (a model) found that a backup may know only the first token, so that a restore failed the job. Its commit now leaves
-[a mark](restore-fails-epoch-that-had-committed.md), which reaches the workers within 5 s.
+**What failed.** A tester (a model) found that a backup may know only the first token, so that a restore failed the job. Each further token now leaves
+[a mark](commit-of-two-tokens-not-witnessed.md).

@@ -19,4 +19,4 @@ token now fails its jobs, unless `--keep-made` is given.
 
 **A second tester (a model) broke this fix.** With 500 queued jobs of 100 shared datasets, a withdrawal made 50,000 reads and failed; a review now
 remembers the datasets. Three things are open. A job that two tokens submitted fails with the first. A removed dataset cannot be unshared. And an unfinished job
-fails at the upgrade if 0.4.0 had replaced its token with `--keep-made`. `tests/open/test_open_access.py` shows the first two.
+fails at the upgrade if 0.4.0 had replaced its token with `--keep-made`. The first two were fixed later, and `tests/operating/test_job_rights.py` shows them.

@@ -2,18 +2,18 @@
 
 **Found by** a developer (a model), by reading.
 
-**How it showed.** Two of three machines were drained while they were off, and a token was revoked. They came back, the third was off, and the coordinator's folder was
-as old as theirs. A restore revived the token.
+**How it showed.** Two of three machines were drained while they were off or cut off, and a token was revoked. They came back, the third was off, and the coordinator's folder was
+lost or as old as theirs. A restore revived the token.
 
-**Cause.** A disk does not show that it has missed its own drain.
+**Cause.** A disk does not show that it has missed its own drain. Such a restore hears exactly what it hears when a minority has died with the metadata, so no rule can serve one and refuse the other.
 
-**Fix.** Each process says whether it has run since it was told its list. If none has, and not most coordinators, at least two, have kept their folders, a restore
-needs every listed machine, or the operator's word with `--machines`.
+**Fix.** It refuses both. A restore needs every listed machine, unless all coordinators, at least two, have kept their folders. Giving up most machines is confirmed only once a coordinator
+has it on its disk, so that one is then among them. `--machines` is the operator's word that those who answer still belong to the cluster. It is not believed if more of them answer than it counts.
 
-**Test.** `test_a_restore_on_outdated_disks_alone_revives_no_token`.
+**Tests.** `test_a_restore_on_outdated_disks_alone_revives_no_token`, and the three after it.
 
-**Cost.** After a stop of all processes, one absent machine makes such a restore need `--machines`.
+**Cost.** If a coordinator's folder is lost with the metadata, as is usual, one absent machine makes a restore need `--machines`. Two tests that restored without it in just that case now give it.
 
-**Open.** Machines that were only cut off or paused have run all along. If they are the majority, and all others and the coordinators' folders are lost or absent, the restore hears exactly what it
-hears when a minority has died with the metadata. No rule can serve both. The ways out are that every restore needs all machines, which large clusters rarely have, or that a cluster never confirms anything again after losing most machines.
-What was missed takes effect once a machine that knows is back. `test_a_restore_on_machines_that_were_cut_off_revives_no_token` is expected to fail.
+**What failed.** The first fix believed any process that had run ever since it was told its list. One that was only cut off or paused has. It also believed most of the coordinators that it heard, but one alone can drain.
+
+**What no restore can see.** If all machines of an earlier list were given up, and only those are started, they are a whole cluster in which nobody has heard of another. The only cure is never to confirm anything again after such a loss.

@@ -59,7 +59,7 @@ def test_all_that_ends_is_confirmed_only_once_no_restore_can_miss_it(start_clust
     wait_until(lambda: statuses() == [200, 200, 404, 404, 404], "all are confirmed")
     cluster.coordinators[0].wipe()
     lose_metadata_while_off(cluster, cluster.workers[:1])
-    cluster.run("restore", tmp_path / "backup")
+    cluster.run("restore", tmp_path / "backup", "--machines=3")
     cluster.workers[0].resume()
     assert team.json("jobs")["jobs"] == []
     assert other.request("GET", "/v1/jobs").status == 401
@@ -235,13 +235,55 @@ def test_a_restore_on_outdated_disks_alone_revives_no_token(start_cluster, tmp_p
     assert team.request("GET", "/v1/jobs").status == 401
 
 
-def test_most_machines_serve_a_restore_after_the_coordinators_disks(start_cluster, tmp_path):
+@pytest.mark.parametrize(
+    ("coordinators", "flags"), [(1, []), (1, ["--machines=1"]), (3, [])], ids=str
+)
+def test_a_restore_on_machines_that_were_cut_off_revives_no_token(
+    start_cluster, tmp_path, coordinators, flags
+):
+    """All coordinators miss the drain too, but for one that then loses its folder."""
+    cluster = start_cluster(workers=3, coordinators=coordinators)
+    team = add_team(cluster, "a")
+    cluster.run("backup", tmp_path / "backup")
+    kill(cluster.coordinators[1:])
+    for worker in cluster.workers[1:]:
+        worker.pause()
+    wait_until(
+        lambda: sum(worker["live"] for worker in cluster.json("workers")["workers"]) == 1,
+        "they are missed",
+    )
+    cluster.run("drain", "worker-1", "worker-2")
+    cluster.run("team", "revoke", "a", team.token)
+    cluster.coordinators[0].wipe()
+    for worker in cluster.workers[1:]:
+        worker.resume()
+    lose_metadata_while_off(cluster, cluster.workers[:1])
+    assert_restore_waits_for(cluster, cluster.workers[:1], tmp_path / "backup", *flags)
+    assert team.request("GET", "/v1/jobs").status == 401
+
+
+def test_most_machines_are_given_up_only_once_a_coordinator_has_that(start_cluster, tmp_path):
+    cluster, _, _ = start(start_cluster, tmp_path, 3)
+    kept = cluster.coordinators[0].dir / "witnesses"
+    kept.unlink()
+    kept.mkdir()
+    kill(cluster.workers[1:])
+    with cluster.start("drain", "worker-1", "worker-2") as drain:
+        wait_until(lambda: len(drained(cluster)) == 2, "both are drained")
+        answer = cluster.request("PUT", "/v1/workers/worker-1/drain")
+        kept.rmdir()
+        drain.communicate()
+    assert (answer.status, drain.returncode) == (503, 0)
+    assert b"none can write to its folder" in answer.body
+
+
+def test_most_machines_serve_a_restore_that_is_given_their_number(start_cluster, tmp_path):
     cluster = start_cluster(workers=3, coordinators=1)
     add_team(cluster, "a")
     cluster.run("backup", tmp_path / "backup")
     cluster.coordinators[0].wipe()
     lose_metadata_while_off(cluster, cluster.workers[:1])
-    result = cluster.attempt("restore", tmp_path / "backup")
+    result = cluster.attempt("restore", tmp_path / "backup", "--machines=3")
     cluster.workers[0].resume()
     assert result.returncode == 0, result.stderr
 
@@ -293,3 +335,34 @@ def test_an_expiry_that_must_wait_leaves_no_mark(start_cluster, tmp_path):
     backup = cluster.request("GET", "/v1/backup").body.decode()
     assert f"catalog/job/a/{job}" in backup
     assert hashlib.sha256(f"end-of:{job}".encode()).hexdigest() not in backup
+
+
+@pytest.mark.parametrize("then", ["restore", "rm"])
+def test_keep_last_removes_an_epoch_only_once_that_is_recorded(start_cluster, tmp_path, then):
+    """The worker counts as live, but cannot record anything."""
+    cluster, team, _ = start(start_cluster, tmp_path, 1)
+    first = team.json("submit", "text", "--seed=2", "--keep-last=1", "--wait")["job"]
+    cluster.run("backup", tmp_path / "backup")
+    finished = cluster.workers[0].dir / "finished"
+    finished.unlink(missing_ok=True)
+    finished.mkdir()
+    second = team.json("submit", "text", "--seed=2", "--keep-last=1", "--epoch=1", "--wait")["job"]
+
+    def is_gone():
+        return team.request("GET", f"/v1/jobs/{first}").status == 404
+
+    wait_until(lambda: is_gone() or logged(cluster.folder, "could bring it back"), "it is tried")
+    assert "expires" in team.json("status", first)
+    if then == "restore":
+        cluster.down()
+        finished.rmdir()
+        lose_metadata(cluster)
+        cluster.run("restore", tmp_path / "backup")
+        assert team.run("cat", first) == b"one\n"
+    else:
+        assert team.request("DELETE", f"/v1/jobs/{second}").status == 503
+        finished.rmdir()
+        wait_until(is_gone, "a removal that has begun ends")
+        lose_metadata(cluster)
+        cluster.run("restore", tmp_path / "backup")
+        assert is_gone()

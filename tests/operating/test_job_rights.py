@@ -3,7 +3,7 @@
 import pytest
 from restoring import lose_metadata_while_off
 
-from harness import Team, add_team, wait_until
+from harness import Team, add_team
 
 
 def start(start_cluster):
@@ -26,13 +26,30 @@ def test_a_job_goes_on_while_one_token_that_submitted_it_is_valid(start_cluster,
     for team in first, second:
         cluster.run("team", "revoke", "a", team.token)
     assert third.json("status", ending)["state"] == "failed"
-    marks = cluster.workers[0].marks()
     cluster.run("undrain", "worker-0")
     third.run("wait", job)
-    wait_until(lambda: cluster.workers[0].marks() == marks + 2, "the worker knows of both")
     lose_metadata_while_off(cluster, [])
     cluster.run("restore", tmp_path / "backup")
     third.run("wait", job)
+
+
+@pytest.mark.parametrize("then", ["commits", "waits", "loses both"])
+def test_a_restore_knows_of_a_second_token_that_its_backup_lacks(start_cluster, tmp_path, then):
+    cluster, first = start(start_cluster)
+    job = first.json("submit", "text", "--seed=1")["job"]
+    cluster.run("backup", tmp_path / "backup")
+    second = Team(cluster, "a", cluster.json("team", "token", "a")["token"])
+    second.run("submit", "text", "--seed=1")
+    cluster.run("team", "revoke", "a", first.token)
+    if then == "commits":
+        cluster.run("undrain", "worker-0")
+        second.run("wait", job)
+    elif then == "loses both":
+        cluster.run("team", "revoke", "a", second.token)
+    lose_metadata_while_off(cluster, [])
+    cluster.run("restore", tmp_path / "backup")
+    cluster.run("undrain", "worker-0")
+    (cluster.fail if then == "loses both" else cluster.run)("wait", job)
 
 
 def test_the_removal_of_a_dataset_fails_only_the_jobs_of_other_teams(start_cluster):

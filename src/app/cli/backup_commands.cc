@@ -261,8 +261,9 @@ void AddBackupCommands(CLI::App& app) {
       .add_flag("--afresh", arguments->afresh,
                 "Go on without a backup, and so without all earlier data")
       ->excludes(restore.add_option("FILE", arguments->file, "A file that `eshuf backup` wrote"));
-  restore.add_option("--machines", arguments->machines,
-                     "How many machines the cluster has, if some have left it since the backup");
+  restore.add_option(
+      "--machines", arguments->machines,
+      "How many machines the cluster has, if some have left it or cannot be started");
 }
 
 }  // namespace eshuf

@@ -4,6 +4,7 @@
 
 #include "runtime/base/bytes.h"
 #include "runtime/base/checksum.h"
+#include "runtime/base/error.h"
 
 namespace eshuf {
 
@@ -25,6 +26,14 @@ void SaveCheckedFile(Disk& disk, const std::string& name, std::string bytes) {
   draft->Sync();
   disk.Rename(name + ".new", name);
   disk.SyncFolder("");
+}
+
+void KeepRoomForCheckedFile(Disk& disk, const std::string& name, size_t bytes) {
+  try {
+    disk.Create(name + ".new")->Write(0, std::string(bytes + sizeof(uint32_t), '\0'));
+  } catch (const Error&) {
+    return;  // The save will tell.
+  }
 }
 
 }  // namespace eshuf

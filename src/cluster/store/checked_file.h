@@ -14,4 +14,7 @@ std::optional<std::string> LoadCheckedFile(Disk& disk, const std::string& name);
 // Returns once it is synced.
 void SaveCheckedFile(Disk& disk, const std::string& name, std::string bytes);
 
+// Leaves a draft, if it can, whose room the next save takes even if the disk has filled up.
+void KeepRoomForCheckedFile(Disk& disk, const std::string& name, size_t bytes);
+
 }  // namespace eshuf

@@ -25,7 +25,6 @@ Task<pb::KeptWitnesses> WitnessFile::Exchange(const pb::KeptWitnesses& told) {
   co_await host_->Offload([&] { bytes = LoadCheckedFile(*disk_, kFile); });
   pb::KeptWitnesses kept;
   if (bytes && !kept.mutable_witnesses()->ParseFromString(*bytes)) kept.Clear();
-  kept.set_ran_since(bytes && bytes == synced_);
   co_return kept;
 }
 

@@ -17,6 +17,7 @@ namespace {
 
 constexpr const char* kFile = "finished";
 constexpr Duration kDiskPatience = 2s;
+constexpr size_t kSpareRanges = 64;
 
 struct IdRange {
   uint64_t begin = 0;
@@ -47,10 +48,16 @@ std::vector<IdRange> Load(Disk& disk) {
   return ranges;
 }
 
+// Epochs expire only once this file has them, and a full disk needs them to.
+void KeepRoom(Disk& disk, const std::vector<IdRange>& ranges) {
+  KeepRoomForCheckedFile(disk, kFile, (ranges.size() + kSpareRanges) * sizeof(IdRange));
+}
+
 void Save(Disk& disk, const std::vector<IdRange>& ranges) {
   std::string bytes;
   for (const IdRange& range : ranges) AppendAs(bytes, range);
   SaveCheckedFile(disk, kFile, std::move(bytes));
+  KeepRoom(disk, ranges);
 }
 
 class FinishedOwners {
@@ -88,7 +95,10 @@ class FinishedOwners {
     Semaphore::Permit turn =
         co_await Within(worker_->host, kDiskPatience, "the disk", turns_.Acquire());
     if (!loaded_) {
-      co_await worker_->host.Offload([&] { saved_ = Load(worker_->disk); });
+      co_await worker_->host.Offload([&] {
+        saved_ = Load(worker_->disk);
+        KeepRoom(worker_->disk, saved_);
+      });
       std::ranges::copy(saved_, std::back_inserter(known_));
       known_ = Joined(std::move(known_));
       loaded_ = true;

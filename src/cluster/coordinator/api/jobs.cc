@@ -9,6 +9,7 @@
 #include "cluster/coordinator/api/changes.h"
 #include "cluster/coordinator/api/copy_check.h"
 #include "cluster/coordinator/api/services.h"
+#include "cluster/coordinator/catalog/job_rights.h"
 #include "cluster/coordinator/catalog/job_slots.h"
 #include "cluster/coordinator/catalog/lists.h"
 #include "cluster/coordinator/catalog/quota.h"
@@ -231,7 +232,9 @@ class JobApi {
       co_return job;
     }
     job.record.add_later_submitters(token);
-    co_return co_await jobs_->Update(std::move(job), caller.fence);
+    MetaTransaction mark = caller.fence;
+    mark.puts.push_back(Revocation(HashOfSubmitter(JobId(job->id()), token)));
+    co_return co_await jobs_->Update(std::move(job), std::move(mark));
   }
 
   // A reader has no say in how long an epoch is kept, so any job with the same output serves it.

@@ -12,6 +12,11 @@ namespace {
 
 using Conditions = std::vector<MetaTransaction::Condition>;
 
+std::string HashOfSubmitters(JobId job) {
+  const std::string hash = HashOfToken("submitters-of:" + IdText(job));
+  return hash.substr(TokenId(hash).size());
+}
+
 Task<bool> Upholds(MetaStore& meta, std::string token_id, Conditions& unchanged) {
   // A token's id is the beginning of its hash.
   const std::vector<MetaEntry> found =
@@ -27,10 +32,11 @@ Task<bool> Upholds(MetaStore& meta, std::string token_id, Conditions& unchanged)
 
 Task<> RequireToken(MetaStore& meta, const pb::JobRecord& job, Conditions& unchanged) {
   if (co_await Upholds(meta, job.submitter(), unchanged)) co_return;
-  // The caller's copy may lack the latest.
-  const auto stored =
-      co_await ReadRecord<pb::JobRecord>(meta, keys::Of(keys::kJobs, job.team(), job.id()));
-  for (const std::string& token_id : (stored ? stored->record : job).later_submitters()) {
+  std::set<std::string> later(job.later_submitters().begin(), job.later_submitters().end());
+  const std::string marks = keys::Of(keys::kTokens, HashOfSubmitters(JobId(job.id())));
+  const MetaListing marked = co_await meta.List(marks, 0);
+  for (const MetaEntry& mark : marked.entries) later.insert(mark.key.substr(marks.size()));
+  for (const std::string& token_id : later) {
     if (co_await Upholds(meta, token_id, unchanged)) co_return;
   }
   throw Error(ErrorKind::kDenied, "the token {} was revoked before the job had committed",
@@ -74,6 +80,10 @@ std::set<OwnerId> BorrowedDatasets(const pb::JobRecord& job) {
 }
 
 std::string HashOfCommit(JobId job) { return HashOfToken("commit-of:" + IdText(job)); }
+
+std::string HashOfSubmitter(JobId job, const std::string& token_id) {
+  return HashOfSubmitters(job) + token_id;
+}
 
 Task<Conditions> RequireRights(MetaStore& meta, const pb::JobRecord& job, DatasetsSeen* seen) {
   Result<Conditions> rights = co_await Try(RequireAll(meta, job, seen));

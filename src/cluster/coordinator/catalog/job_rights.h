@@ -19,6 +19,10 @@ namespace eshuf {
 // then runs again without that right.
 std::string HashOfCommit(JobId job);
 
+// Is revoked when a further token submits the job. It ends with that token's id, since a backup may
+// know neither. Whatever confirms the end of the first token has the workers record this too.
+std::string HashOfSubmitter(JobId job, const std::string& token_id);
+
 // Those of the job's datasets that belong to other teams.
 std::set<OwnerId> BorrowedDatasets(const pb::JobRecord& job);
 

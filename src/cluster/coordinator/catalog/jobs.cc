@@ -135,7 +135,7 @@ void AddRecord(const Record& job, MetaTransaction& transaction) {
   } else {
     transaction.deletes.push_back(keys::Of(keys::kActive, job.id()));
   }
-  if (!IsActive(job) && SecondsKept(job) != 0) {
+  if (!IsActive(job) && (SecondsKept(job) != 0 || job.expires() != 0)) {
     const int64_t expires = job.expires() != 0 ? job.expires() : kExpiryUnset;
     transaction.puts.push_back({keys::Of(keys::kExpiries, job.id()), IdText(expires)});
   }
@@ -334,7 +334,7 @@ Task<uint64_t> Jobs::BytesFreedBy(Record job) {
   co_return bytes;
 }
 
-Task<> Jobs::TrimSeries(std::string prefix, std::function<Task<>(JobId)> announce) {
+Task<> Jobs::TrimSeries(std::string prefix, std::function<Task<>(StoredJob&)> announce) {
   std::vector<StoredJob> committed;
   for (const MetaEntry& entry : (co_await meta_->List(prefix, 0)).entries) {
     std::optional<StoredJob> job = co_await Get(JobId(StoredId(entry.key)));
@@ -349,10 +349,10 @@ Task<> Jobs::TrimSeries(std::string prefix, std::function<Task<>(JobId)> announc
       committed.push_back(*std::move(job));
     }
   }
-  for (const StoredJob& job : committed) {
+  for (StoredJob& job : committed) {
     if (!IsSucceeded(job.record, committed)) continue;
-    if (announce) co_await announce(JobId(job->id()));
-    if (!co_await Remove(job, Actor(), "beyond --keep-last")) {
+    if (announce) co_await announce(job);
+    if (!co_await Remove(job, Actor(), kBeyondKeepLast)) {
       throw Error(ErrorKind::kConflict, "job {} changed as it was to be removed",
                   IdText(job->id()));
     }

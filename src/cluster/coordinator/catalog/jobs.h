@@ -48,6 +48,8 @@ pb::JobRecord InBrief(pb::JobRecord job);
 // end.
 std::string HashOfEnd(JobId job);
 
+inline constexpr const char* kBeyondKeepLast = "beyond --keep-last";  // A cause of removal.
+
 // For the audit trail. `verb` is such as "removed".
 Event JobEvent(Actor by, const pb::JobRecord& job, std::string_view verb,
                std::string_view why = {});
@@ -100,7 +102,7 @@ class Jobs {
   // Removes the epochs that keep_last has made too old, among those whose keys are under `prefix`,
   // which is "catalog/series/HASH/". Moves the keys that an earlier release put elsewhere.
   // `announce` is awaited before each removal.
-  Task<> TrimSeries(std::string prefix, std::function<Task<>(JobId)> announce = {});
+  Task<> TrimSeries(std::string prefix, std::function<Task<>(StoredJob&)> announce = {});
 
  private:
   MetaStore* meta_;

@@ -119,10 +119,12 @@ class Janitor {
   }
 
   Task<> RemoveJob(JobId id) {
-    const std::optional<StoredJob> job = co_await catalog_->jobs.Get(id);
+    std::optional<StoredJob> job = co_await catalog_->jobs.Get(id);
     if (!job) co_return;
-    if (!IsAborted(job->record)) co_await AnnounceRemoval(*coordinator_, id);
-    co_await catalog_->jobs.Remove(*job, Actor(), "expired");
+    const bool is_epoch = !IsAborted(job->record);
+    if (is_epoch) co_await AnnounceRemoval(*coordinator_, *job);
+    const bool is_replaced = is_epoch && job->record.expire_after_seconds() == 0;
+    co_await catalog_->jobs.Remove(*job, Actor(), is_replaced ? kBeyondKeepLast : "expired");
   }
 
   // A commit writes the job's entry in its series again.

@@ -149,6 +149,16 @@ Task<> RecordEnd(CoordinatorContext& coordinator, JobId job) {
   }
 }
 
+// Once any worker may know of an epoch's end, it must go, even if its successors are removed.
+Task<> ExpireNow(CoordinatorContext& coordinator, StoredJob& job) {
+  const int64_t now = coordinator.clock().UnixSeconds();
+  if (job->expires() != 0 && job->expires() <= now) co_return;
+  job.record.set_expires(now);
+  std::optional<StoredJob> stored = co_await coordinator.catalog.jobs.Update(job);
+  if (!stored) throw Error(ErrorKind::kConflict, "job {} changed as it expired", IdText(job->id()));
+  job = *std::move(stored);
+}
+
 }  // namespace
 
 Task<> TellOfRemoval(CoordinatorContext& coordinator, JobId job) {
@@ -166,15 +176,17 @@ Task<> TellOfRemoval(CoordinatorContext& coordinator, JobId job) {
   }
 }
 
-Task<> AnnounceRemoval(CoordinatorContext& coordinator, JobId job) {
+Task<> AnnounceRemoval(CoordinatorContext& coordinator, StoredJob& job) {
   MetaStore& meta = coordinator.catalog.meta;
   co_await RequireNoRestore(meta);
   if (co_await MayHaveBackup(meta)) {
     std::set<WorkerId> live;
     for (const Contact& one : co_await LiveWorkers(coordinator.fleet.roster)) live.insert(one.id);
     co_await RequireWitnesses(coordinator, std::move(live), Ending::kRemoval);
+    co_await ExpireNow(coordinator, job);
   }
-  (void)co_await Try(TellOfRemoval(coordinator, job));
+  const Result<> lasts = co_await Try(RecordEnd(coordinator, JobId(job->id())));
+  if (!lasts.ok() && co_await MayHaveBackup(meta)) throw Error(lasts.error());
 }
 
 Task<bool> RemoveRevivedJobs(CoordinatorContext& coordinator, const FormerCluster& former) {

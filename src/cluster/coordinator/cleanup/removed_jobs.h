@@ -16,9 +16,9 @@ namespace eshuf {
 // Records the job's end as ConfirmRemovals does.
 Task<> TellOfRemoval(CoordinatorContext& coordinator, JobId job);
 
-// The same before an epoch is removed unasked, where no caller could wait. If too few machines are
-// live, it throws before it tells any. Otherwise the removal must follow, since some may know.
-Task<> AnnounceRemoval(CoordinatorContext& coordinator, JobId job);
+// The same before an epoch is removed unasked, which must wait while this throws. If too few
+// machines are live, none is told. Otherwise `job` may have been stored again, as expired.
+Task<> AnnounceRemoval(CoordinatorContext& coordinator, StoredJob& job);
 
 // For a restore that has put back all its entries. False if it has removed hundreds, and must be
 // called again for the rest. Throws as HearWitnesses does.
