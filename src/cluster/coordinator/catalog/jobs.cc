@@ -322,16 +322,27 @@ Task<bool> Jobs::Remove(StoredJob job, Actor by, std::string why) {
   co_return (co_await meta_->Commit(std::move(transaction))).has_value();
 }
 
-Task<uint64_t> Jobs::BytesFreedBy(Record job) {
-  if (job.keep_last() == 0) co_return 0;
-  std::vector<StoredJob> series(1, StoredJob{job});
+Task<Jobs::FreedRoom> Jobs::RoomFreedBy(Record job) {
+  FreedRoom room;
+  if (job.keep_last() == 0) co_return room;
+  std::vector<StoredJob> before;
+  std::map<uint64_t, MetaEntry> entries;
   for (const MetaEntry& entry : (co_await meta_->List(SeriesPrefix(job), 0)).entries) {
     std::optional<StoredJob> other = co_await Get(job.team(), JobId(StoredId(entry.key)));
-    if (other && other->record.state() == Record::COMMITTED) series.push_back(*std::move(other));
+    if (other && other->record.state() == Record::COMMITTED) before.push_back(*std::move(other));
+    entries[StoredId(entry.key)] = entry;
   }
-  uint64_t bytes = 0;
-  for (const StoredJob& one : series) bytes += IsSucceeded(one.record, series) ? one->bytes() : 0;
-  co_return bytes;
+  std::vector<StoredJob> after = before;
+  after.push_back(StoredJob{job});
+  for (const StoredJob& one : before) {
+    if (IsSucceeded(one.record, before) || !IsSucceeded(one.record, after)) continue;
+    const MetaEntry& entry = entries.at(one->id());
+    room.bytes += one->bytes();
+    room.claim.conditions.push_back({entry.key, entry.revision});
+    room.claim.puts.push_back({entry.key, entry.value});
+    if (room.claim.puts.size() == kBatchEntries / 2) break;
+  }
+  co_return room;
 }
 
 Task<> Jobs::TrimSeries(std::string prefix, std::function<Task<>(StoredJob&)> announce) {

@@ -96,8 +96,13 @@ class Jobs {
   // In any state. False if the record has changed since. Records an answer, as Create does.
   Task<bool> Remove(StoredJob job, Actor by = {}, std::string why = {});
 
-  // Of the epochs that keep_last removes once this job has committed.
-  Task<uint64_t> BytesFreedBy(pb::JobRecord job);
+  struct FreedRoom {
+    uint64_t bytes = 0;
+    MetaTransaction claim;  // Fails if another commit has taken any of that room meanwhile.
+  };
+
+  // Of the epochs that keep_last removes because this job commits, and would not otherwise.
+  Task<FreedRoom> RoomFreedBy(pb::JobRecord job);
 
   // Removes the epochs that keep_last has made too old, among those whose keys are under `prefix`,
   // which is "catalog/series/HASH/". Moves the keys that an earlier release put elsewhere.

@@ -300,8 +300,9 @@ class JobDriver {
   // For what the epoch has beyond its estimate. Without room it throws, and the job stands aside.
   Task<MetaTransaction> ChargeExcess(uint64_t bytes) {
     if (bytes <= job_.bytes() || job_.team() == kAdminTeam) co_return MetaTransaction();
-    const uint64_t paid = job_.bytes() + co_await coordinator_->catalog.jobs.BytesFreedBy(job_);
-    if (bytes <= paid) co_return MetaTransaction();
+    Jobs::FreedRoom freed = co_await coordinator_->catalog.jobs.RoomFreedBy(job_);
+    const uint64_t paid = job_.bytes() + freed.bytes;
+    if (bytes <= paid) co_return std::move(freed.claim);
     pb::AwaitedInput awaited;
     pb::AwaitedInput::Quota& need = *awaited.mutable_quota();
     need.set_team(job_.team());
@@ -312,7 +313,9 @@ class JobDriver {
       awaited.set_what(fmt::format("room for more than its estimate: {}", guard.error().what()));
       progress_->awaited = awaited;
     }
-    co_return std::move(guard.value());
+    std::ranges::move(guard.value().conditions, std::back_inserter(freed.claim.conditions));
+    std::ranges::move(guard.value().puts, std::back_inserter(freed.claim.puts));
+    co_return std::move(freed.claim);
   }
 
   // A commit throws kDenied if a right that the job needs has been withdrawn.
@@ -323,10 +326,6 @@ class JobDriver {
       const auto rights = co_await RequireRights(catalog.meta, job_);
       guard = co_await ChargeExcess(changed->bytes());
       guard.conditions.insert(guard.conditions.end(), rights.begin(), rights.end());
-      // A backup may know only its first token.
-      if (!changed->later_submitters().empty()) {
-        guard.puts.push_back(Revocation(HashOfCommit(JobId(job_.id()))));
-      }
     }
     co_return co_await catalog.jobs.Update(std::move(changed), std::move(guard));
   }
