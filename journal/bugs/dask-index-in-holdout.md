@@ -8,6 +8,6 @@
 
 **Fix.** Both names are refused.
 
-**Test.** `test_dasks_row_numbers_allow_no_holdout_by_content`.
+**Test.** `test_row_numbers_allow_no_holdout_by_content`.
 
 **Cost.** Such files need `--columns` without that column.

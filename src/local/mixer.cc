@@ -22,7 +22,7 @@ Mixer::Mixer(MixRequest request, std::span<const std::string> names, const Input
   for (const pb::InputFile& file : inputs.files) sources_[file.source()].file_bytes += file.size();
   CountSizeInBytes(request_, TokenBytesOf(inputs.format));
   CheckMixRequest(request_, sizes_);
-  if (request_.holdout_by == "content") RequireContentOnly(inputs.format);
+  if (request_.HoldsOutByContent()) RequireContentOnly(inputs.format);
   if (request_.recipe) RequireFormat(inputs.format, *request_.recipe);
   if (request_.weights.empty() && !request_.NeedsFingerprints())
     mix_ = ResolveMixture(request_, sizes_, epoch_);

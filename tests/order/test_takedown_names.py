@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from harness import add_team
+from harness import add_team, write_records
 
 
 @pytest.mark.parametrize("where", ["submit", "shuffle"])
@@ -141,3 +141,31 @@ def test_beside_a_recipe_an_unknown_name_cannot_borrow_a_list(cluster, name, tmp
     for command in ["shuffle", "-o", "out"], ["submit"]:
         said = cluster.fail(*command, "--recipe=recipe", "--exclude=list", cwd=tmp_path)
         assert "the recipe excludes other records" in said
+
+
+def test_a_folder_must_have_records_of_a_source_with_exclusions(eshuf, tmp_path):
+    records = [b"web %d\n" % i for i in range(1000)]
+    inputs = (
+        write_records(tmp_path / "web.txt", records),
+        write_records(tmp_path / "b.txt", [b"b\n"]),
+    )
+    takedown = write_records(tmp_path / "takedown", [f"{inputs[0]}:3".encode()])
+
+    def shuffle(epoch, *options):
+        return (
+            "shuffle",
+            *inputs,
+            "--seed=1",
+            "--epoch",
+            epoch,
+            "-o",
+            tmp_path / str(epoch),
+            *options,
+        )
+
+    eshuf.run(*shuffle(0, "--exclude", takedown, "--repeat=0.000000001,1"))
+    eshuf.run(*shuffle(1, "--exclude", takedown, "--repeat=0.01,1"))
+    eshuf.run(*shuffle(2, "--after", tmp_path / "1"))
+    write_records(inputs[0], sorted(records))
+    assert "no record of its input 1" in eshuf.fail(*shuffle(3, "--after", tmp_path / "0"))
+    assert "not made of these inputs" in eshuf.fail(*shuffle(3, "--after", tmp_path / "1"))

@@ -11,9 +11,19 @@ pytestmark = needs_arrow
 HOLDOUT = ["--holdout=0.1", "--holdout-by=content", "--only-holdout"]
 
 
-def test_dasks_row_numbers_allow_no_holdout_by_content(refusal, tmp_path):
-    source = write(tmp_path / "a.parquet", {"text": ["a", "b"], "__null_dask_index__": [0, 1]})
+@pytest.mark.parametrize("column", ["__null_dask_index__", "__index_level_1__"])
+def test_row_numbers_allow_no_holdout_by_content(refusal, tmp_path, column):
+    source = write(tmp_path / "a.parquet", {"text": ["a", "b"], column: [0, 1]})
     assert "would go by position" in refusal(source, *HOLDOUT)
+
+
+def test_row_numbers_allow_no_inherited_holdout_either(cluster, name, tmp_path):
+    cluster.run("dataset", "add", name, write(tmp_path / "a.parquet", {"text": ["a", "b"]}))
+    best = write(tmp_path / "best.parquet", {"text": ["b"], "__index_level_0__": [1]})
+    cluster.run("dataset", "add", f"{name}-best", best)
+    after = "--seed=1", "--epoch=1", "--after", cluster.shuffle(name, "--seed=1", *HOLDOUT[:2])
+    assert "would go by position" in cluster.fail("submit", f"{name}-best", *after)
+    assert "would go by position" in cluster.fail("shuffle", best, "-o", tmp_path / "o", *after)
 
 
 @open_bug("the holdout goes by the physical types, which writers choose differently")

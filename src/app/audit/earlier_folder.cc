@@ -8,6 +8,7 @@
 
 #include "app/audit/expected_order.h"
 #include "app/audit/whole_records.h"
+#include "records/order/mixture.h"
 
 namespace eshuf {
 namespace {
@@ -79,14 +80,26 @@ void TraceFolder(const Manifest& manifest, const Inputs& inputs, uint64_t memory
   ExpectedOrder order(MakeJobKey(manifest.seed, manifest.epoch), mixed.numbers(), &mixed,
                       run_records);
   AuditDigest output;
+  const std::vector<uint64_t> first_numbers = FirstNumbers(listed.mix);
+  std::vector<bool> is_seen(listed.mix.sources_size());
   ForEachFolderRecord(earlier.job, [&](std::string_view record) {
     require(output.sums.records < order.records());
     const uint64_t number = order.Next().number;
     output.Add(number, record);
+    is_seen[AppearanceOf(listed.mix, first_numbers, number).source] = true;
     if (output.sums.records == earlier.position) earlier.last_number = number;
   });
   const AuditDigest input = mixed.Finish();
   require(output.sums == input.sums && output.placed == input.placed);
+  for (size_t index = 0; const pb::Mixture::Source& source : listed.mix.sources()) {
+    const uint64_t excluded = source.excluded().records();
+    if (is_seen[index++] || excluded == 0 || excluded == source.records()) continue;
+    throw Error(ErrorKind::kInvalid,
+                "{} has no record of its input {}, so nothing shows that its exclusions still mean "
+                "the same records. Write it again with a repeat that takes a few, or give "
+                "--consumed and --exclude instead",
+                earlier.job, index);
+  }
   earlier.recipe.mix = listed.mix;
 }
 

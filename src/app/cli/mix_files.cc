@@ -20,6 +20,7 @@
 #include "records/files/storage.h"
 #include "records/order/exclusions.h"
 #include "records/output/output_reader.h"
+#include "records/s3/location.h"
 #include "runtime/io/environment.h"
 
 namespace eshuf {
@@ -82,7 +83,7 @@ void AddInputsAsNames(std::span<const std::string> names, const Inputs& inputs,
   const auto add_files = [&](const std::vector<std::string>& files, uint64_t fingerprint) {
     for (const std::string& file : files) {
       by_path[RealPathOf(file)] = fingerprint;
-      if (std::error_code error; !std::filesystem::exists(file, error))
+      if (std::error_code error; !IsS3Url(file) && !std::filesystem::exists(file, error))
         by_file_name[LastOf(file)] = fingerprint;
     }
   };

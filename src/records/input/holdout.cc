@@ -6,6 +6,7 @@
 namespace eshuf {
 namespace {
 
+constexpr std::string_view kPandasLevel = "__index_level_";
 constexpr std::string_view kDaskRowNumbers = "__null_dask_index__";
 
 }  // namespace
@@ -24,8 +25,9 @@ void RequireContentOnly(const pb::Format& format) {
                 "to hold out Parquet rows of eshuf 0.2.0 by content, add their dataset again");
   }
   const pb::ParquetSchema schema = ParseParquetHeader(format.header());
-  for (const std::string_view name : {kPandasRowNumbers, kDaskRowNumbers}) {
-    if (FindChild(schema.row(), name) == nullptr) continue;
+  for (const pb::ParquetField& column : schema.row().children()) {
+    const std::string& name = column.name();
+    if (!name.starts_with(kPandasLevel) && name != kDaskRowNumbers) continue;
     throw Error(
         ErrorKind::kInvalid,
         "pandas or Dask has stored the rows' numbers as the column `{}`, so a holdout by content "

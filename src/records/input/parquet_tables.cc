@@ -162,7 +162,7 @@ std::optional<std::string_view> TableFormatOf(std::string_view folder) {
   };
   if (!names_in(folder, "_delta_log").empty()) return "a Delta";
   if (!names_in(folder, ".hoodie").empty()) return "a Hudi";
-  if (NameOf(folder) != "data") return std::nullopt;
+  if (NameOf(folder) != "data" || FolderOf(folder) == "s3://") return std::nullopt;
   for (const std::string& name : names_in(FolderOf(folder), "metadata")) {
     const bool numbered = name.find_first_of("0123456789") == (name.starts_with('v') ? 1 : 0);
     if (numbered && DecodedName(name).ends_with(".metadata.json")) return "an Iceberg";

@@ -149,7 +149,8 @@ void RefuseChangedSources(const EarlierEpoch& earlier, const pb::Mixture& mix) {
                 "{} knows what was used or excluded of an earlier source of {} records, but "
                 "not its name, so {} "
                 "may be that source with other records. Name the earlier source too, with a "
-                "repeat as small as you like, or `submit` after a job that knows its name",
+                "repeat that takes a few of its records, or `submit` after a job that knows its "
+                "name",
                 earlier.job, nameless->records(), source.name());
   }
 }

@@ -309,6 +309,10 @@ void RequireListsOf(const pb::Mixture& recipe, const std::vector<NumberSet>& own
 
 }  // namespace
 
+bool MixRequest::HoldsOutByContent() const {
+  return holdout_by == "content" || (after && after->recipe.mix.holdout_by_content());
+}
+
 void CheckMixRequest(const MixRequest& request, std::span<const MixSource> sources) {
   const auto refuse_if = [](bool wrong, std::string_view cause) {
     if (wrong) throw Error(ErrorKind::kInvalid, "{}", cause);

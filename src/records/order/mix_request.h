@@ -36,6 +36,7 @@ struct MixRequest {
   friend bool operator==(const MixRequest&, const MixRequest&) = default;
   [[nodiscard]] bool empty() const { return *this == MixRequest(); }
   [[nodiscard]] bool NeedsFingerprints() const { return after || recipe; }
+  [[nodiscard]] bool HoldsOutByContent() const;  // Or inherits that. A recipe does not count.
 };
 
 struct MixSource {

@@ -1,0 +1,14 @@
+# A folder without records of a source let a changed one pass
+
+**Found by** an independent tester (a model).
+
+**How it showed.** One folder took a source with the repeat 0.000000001, as eshuf's own message advised. The source was then sorted, and the next folder had its excluded record.
+
+**Cause.** A folder has no fingerprints, so its sources are known by their counts and by an audit of the records that it took.
+
+**Fix.** A folder is refused if it has no record of a source with exclusions, and the message advises a repeat that takes a few.
+
+**Left.** A change that keeps the count and every record that the folder took is still not seen. Fingerprints in the folder would end that, but they would change the bytes that a seed gives, and
+a plain `shuffle` would have to hash records that it skips.
+
+**Test.** `test_a_folder_must_have_records_of_a_source_with_exclusions`.
