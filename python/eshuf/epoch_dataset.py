@@ -69,8 +69,11 @@ class EpochDataset(IterableDataset[Batch]):
                 self._turns = Turns(self.batches)
             return self._turns.read(self._check_in_worker)
         self._check_accelerate()
-        if fault := under_lightning.fault_of_reader(self._position):
+        is_stateful = is_called_from("torchdata")
+        if fault := under_lightning.fault_of_reader(self._position, is_stateful=is_stateful):
             raise fault
+        if is_stateful and under_lightning.begins_training_loop():
+            self._position.forget_loops()
         self._read_elsewhere = False
         return NeverShort(self._read(self._position.new_cursor()))
 

@@ -18,6 +18,8 @@ class NeverShort(Iterator[T]):
             raise self._error
         try:
             return next(self._items)
+        except StopIteration:  # Its traceback would keep the callers' loops open.
+            raise
         except BaseException as error:
             self._error = error
             raise

@@ -231,6 +231,8 @@ def _begin_loop(loader: Any, own_iter: Callable[[Any], Any]) -> _Loop:  # noqa: 
     with _launching(loader):
         source = own_iter(loader)
     loops = _loops[loader]
+    if under_lightning.begins_training_loop():
+        loops.open.clear()
     for each in loops.open:
         each.progress.has_workers &= each._source is not source
     readings = [Reading(batches, 0, 0)] if batches else loops.crew.readings

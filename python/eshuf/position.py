@@ -192,6 +192,10 @@ class Position:
         for each in [*self.open_loops]:
             each.fault = "a state was loaded during this loop: begin a new loop"
 
+    def forget_loops(self) -> None:
+        """They were left, and only wait to be freed."""
+        self.open_loops.clear()
+
     def take_over(self, other: "Position") -> None:
         """Moves a loaded place here."""
         if place := other.loaded:
@@ -260,8 +264,9 @@ class Position:
         try:
             yield start
         finally:
-            self.open_loops.remove(cursor)
-            if not cursor.fault and cursor.pass_number == self._place.pass_number:
+            is_known = cursor in self.open_loops
+            self.open_loops.discard(cursor)
+            if is_known and not cursor.fault and cursor.pass_number == self._place.pass_number:
                 self._after_loop(cursor)
 
     def _note_pass(self, number: int | None) -> None:

@@ -5,7 +5,7 @@ from typing import Any
 
 from torch.utils.data import DataLoader
 
-from eshuf.callers import caller, is_called_from
+from eshuf.callers import caller
 from eshuf.fits import PACKAGES, calling_trainer, fits, states_to_resume
 from eshuf.place import Place
 from eshuf.position import Position
@@ -48,18 +48,27 @@ def before_measuring(position: Position) -> None:
         position.batches.epoch.take_match_of(Place.read(state))
 
 
+def _training_loaders() -> Any:  # noqa: ANN401
+    """Lightning's `CombinedLoader` of them if that is calling, or None."""
+    combined = caller("CombinedLoader", *PACKAGES)
+    return combined if getattr(calling_trainer(), "training", False) else None
+
+
+def begins_training_loop() -> bool:
+    """Then Lightning has left the loader's earlier loops, though they may not be freed yet."""
+    return _training_loaders() is not None
+
+
 def fault_of_reader(reader: object, *, is_stateful: bool = False) -> RuntimeError | None:
     """If Lightning begins a training loop whose place nobody keeps. `reader` is a `Position`, or
-    a loader with workers."""
-    combined, trainer = caller("CombinedLoader", *PACKAGES), calling_trainer()
-    if combined is None or not getattr(trainer, "training", False):
+    another library's loader."""
+    if (combined := _training_loaders()) is None:
         return None
-    if (fit := fits.get(trainer)) is None or fit.is_torn_down:
+    if (fit := fits.get(calling_trainer())) is None or fit.is_torn_down:
         return RuntimeError(_NO_CALLBACK)
     fit.kept.add(reader)
     if any(position_of(each) is reader for each in combined.flattened):
         return None
-    is_stateful = is_stateful or is_called_from("torchdata")
     if is_stateful and any(map(keeps_its_own, combined.flattened)):
         return None
     return RuntimeError(NOT_FOLLOWED)
