@@ -70,8 +70,9 @@ def find_match(fields: Fields, post: Callable[[Fields], Fields]) -> Match:
     found = {"datasets": preview["datasets"], "repeat": [s["repeat"] for s in preview["sources"]]}
     if fields.get("consumed"):
         found["consumed"] = [source["start"] for source in preview["sources"]]
-    if fields.get("after") and not fields.get("repeat") and not fields.get("weights"):
-        del found["repeat"]  # It takes the rest of that job.
+    takes_rest = fields.get("after") and not fields.get("repeat") and not fields.get("weights")
+    if takes_rest or fields.get("recipe"):
+        del found["repeat"]
     match = keys_of(fields) | {"fields": found, "digests": digests_in(preview)}
     if not has_pattern(fields):
         match["patterns"] = {}

@@ -106,6 +106,11 @@ def test_a_pattern_finds_its_job_once_the_earlier_is_gone(team, client, amounts)
         client.submit("web*", epoch=2, **request)
 
 
+def test_a_pattern_may_name_the_sources_of_a_recipe(client):
+    job = client.submit("w*", seed=1)
+    assert client.submit("w*", recipe=job.recipe()).name == job.name
+
+
 def test_a_table_is_not_taken_for_its_labels(client):
     table = pytest.importorskip("pandas").DataFrame([3, 17])
     with pytest.raises(ValueError, match="list of numbers"):

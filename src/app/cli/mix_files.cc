@@ -65,16 +65,20 @@ using Fingerprints = std::map<std::string, uint64_t>;
 
 std::string LastOf(const std::string& path) { return path.substr(path.rfind('/') + 1); }
 
+std::string PathOf(const std::string& input) {
+  return RealPathOf(input.substr(0, input.find_last_not_of('/') + 1));
+}
+
 // By the input's last name, with as many of its extensions as fit.
 Fingerprints::const_iterator FindByName(const Fingerprints& by_name, const std::string& input) {
-  std::filesystem::path last = LastOf(RealPathOf(input.substr(0, input.find_last_not_of('/') + 1)));
+  std::filesystem::path last = LastOf(PathOf(input));
   while (last.has_extension() && !by_name.contains(last)) last = last.stem();
   return by_name.find(last);
 }
 
 // A job knows its sources as datasets, and here they are paths. An input stands for a dataset whose
-// files it has. The other datasets may have moved, so there `data/web.txt` stands for `web`, and
-// for one whose own `web.txt` is not on this machine.
+// files it has, or once had. The other datasets may have moved, so there `data/web.txt` stands for
+// `web`, and for one whose own `web.txt` is not on this machine.
 void AddInputsAsNames(std::span<const std::string> names, const Inputs& inputs,
                       const Json& resting_files, Recipe& recipe) {
   Fingerprints by_path;
@@ -109,6 +113,12 @@ void AddInputsAsNames(std::span<const std::string> names, const Inputs& inputs,
   for (const std::string& name : names) {
     const auto known = FindByName(by_name, name);
     if (known != by_name.end() && !placed.contains(known->second)) named[name] = known->second;
+    const std::string folder = PathOf(name) + "/";
+    const auto within = by_path.lower_bound(folder);
+    if (within != by_path.end() && within->first.starts_with(folder) &&
+        !placed.contains(within->second)) {
+      named[name] = within->second;
+    }
   }
   // Many datasets have a `part-00000`, so a file's name counts only for one that is still missing.
   for (const auto& [name, fingerprint] : named) placed.insert(fingerprint);
