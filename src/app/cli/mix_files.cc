@@ -70,10 +70,22 @@ std::string PathOf(const std::string& input) {
 }
 
 // By the input's last name, with as many of its extensions as fit.
-Fingerprints::const_iterator FindByName(const Fingerprints& by_name, const std::string& input) {
+std::optional<uint64_t> FindByName(const Fingerprints& by_name, const std::string& input) {
   std::filesystem::path last = LastOf(PathOf(input));
   while (last.has_extension() && !by_name.contains(last)) last = last.stem();
-  return by_name.find(last);
+  return by_name.contains(last) ? std::optional(by_name.at(last)) : std::nullopt;
+}
+
+std::optional<uint64_t> FindWithin(const Fingerprints& by_path, const std::string& input) {
+  const std::string folder = PathOf(input) + "/";
+  const auto first = by_path.lower_bound(folder);
+  if (first == by_path.end() || !first->first.starts_with(folder)) return std::nullopt;
+  return first->second;
+}
+
+bool HasMoved(const std::string& file) {
+  std::error_code error;
+  return !IsS3Url(file) && !std::filesystem::exists(file, error);
 }
 
 // A job knows its sources as datasets, and here they are paths. An input stands for a dataset whose
@@ -87,8 +99,7 @@ void AddInputsAsNames(std::span<const std::string> names, const Inputs& inputs,
   const auto add_files = [&](const std::vector<std::string>& files, uint64_t fingerprint) {
     for (const std::string& file : files) {
       by_path[RealPathOf(file)] = fingerprint;
-      if (std::error_code error; !IsS3Url(file) && !std::filesystem::exists(file, error))
-        by_file_name[LastOf(file)] = fingerprint;
+      if (HasMoved(file)) by_file_name[LastOf(file)] = fingerprint;
     }
   };
   // If a resting source's files are unknown, any input may be that source, so it becomes nameless.
@@ -111,13 +122,8 @@ void AddInputsAsNames(std::span<const std::string> names, const Inputs& inputs,
   }
   Fingerprints named;
   for (const std::string& name : names) {
-    const auto known = FindByName(by_name, name);
-    if (known != by_name.end() && !placed.contains(known->second)) named[name] = known->second;
-    const std::string folder = PathOf(name) + "/";
-    const auto within = by_path.lower_bound(folder);
-    if (within != by_path.end() && within->first.starts_with(folder) &&
-        !placed.contains(within->second)) {
-      named[name] = within->second;
+    for (const auto known : {FindByName(by_name, name), FindWithin(by_path, name)}) {
+      if (known && !placed.contains(*known)) named[name] = *known;
     }
   }
   // Many datasets have a `part-00000`, so a file's name counts only for one that is still missing.
