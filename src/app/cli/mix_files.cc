@@ -88,6 +88,14 @@ bool HasMoved(const std::string& file) {
   return !IsS3Url(file) && !std::filesystem::exists(file, error);
 }
 
+void AddEarlierNames(const Fingerprints& names, pb::Mixture& mix) {
+  for (const auto& [name, fingerprint] : names) {
+    pb::Mixture::EarlierName& earlier = *mix.add_earlier_names();
+    earlier.set_name(name);
+    earlier.set_fingerprint(fingerprint);
+  }
+}
+
 // A job knows its sources as datasets, and here they are paths. An input stands for a dataset whose
 // files it has, or once had. The other datasets may have moved, so there `data/web.txt` stands for
 // `web`, and for one whose own `web.txt` is not on this machine.
@@ -134,11 +142,7 @@ void AddInputsAsNames(std::span<const std::string> names, const Inputs& inputs,
       found.emplace(names[file.source()], known->second);
   }
   found.merge(named);
-  for (const auto& [name, fingerprint] : found) {
-    pb::Mixture::EarlierName& earlier = *recipe.mix.add_earlier_names();
-    earlier.set_name(name);
-    earlier.set_fingerprint(fingerprint);
-  }
+  AddEarlierNames(found, recipe.mix);
 }
 
 void LookUpJob(const LocalShuffleOptions& next, const Inputs& inputs, EarlierEpoch& earlier) {
