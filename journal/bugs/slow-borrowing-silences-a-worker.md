@@ -1,14 +1,18 @@
-# A full worker falls silent while it borrows dictionaries slowly
+# A full worker fell silent while it borrowed dictionaries slowly
 
 **Found by** a reviewer (a model), who ran an eased test with about its first delay. See [the review](../changed-tests-reviewed.md).
 
-**How it shows.** A worker's disk is full, an epoch has more dictionaries than the worker's memory holds, and each call to the coordinator takes about 0.3 s.
-The worker then sends a reader nothing for over 2 s, after which Python leaves it and asks again. That happened in five of six seeds of the simulator.
+**How it showed.** A worker's disk was full, an epoch had more dictionaries than the worker's memory holds, and each call to the coordinator took about 0.3 s.
+The worker then sent a reader nothing for over 2 s, after which Python leaves it and asks again. That happened in five of six seeds of the simulator.
 It was not tried on a real cluster. No wrong record was seen.
 
-**Cause,** from reading. A piece of the answer is sent only when it is whole, and its size is guessed from the piece before it. A piece that happens to need seven
-dictionaries takes over 2 s. [The first fix](full-workers-starve-trainers.md) knew that, and halved the delay in its test.
+**Causes.** A piece of the answer is sent only when it is whole, and its size is guessed from the piece before it, so one may need seven dictionaries.
+And every 30 s the worker fetches all lacking dictionaries anew, in case its disk has room again. It did that in the middle of an answer.
 
-**Why it is open.** No fix was tried. A piece of which nothing has been sent could begin again at the least size once it has taken too long.
+**Fix.** A piece of which nothing has been sent begins again at the least size after 0.6 s. The codebook is renewed in the background, while readers use the old one.
 
-**Test.** `OpenBug.AFullWorkerThatBorrowsDictionariesSlowlyNeverFallsSilent` is expected to fail.
+**Wrong guess.** The first cause had been found by reading, and was taken for the only one. With its fix alone, at least five of twelve seeds still failed, with the second fix alone one, and with both none.
+
+**Cost.** Two borrowings are wasted for such a piece. A single call to the coordinator that takes 2 s still silences the worker.
+
+**Test.** `Reading.AFullWorkerThatBorrowsDictionariesSlowlyNeverFallsSilent`, with four of those seeds, among which each cause showed.

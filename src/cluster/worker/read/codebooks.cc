@@ -27,8 +27,9 @@ constexpr uint64_t kKnownBytes = 240;
 
 Codebooks::Codebooks(EpochAccess& epochs)
     : epochs_(&epochs),
-      room_(std::make_shared<std::atomic<int64_t>>(epochs.worker().memory.total_bytes /
-                                                   kReadyShare)) {}
+      room_(
+          std::make_shared<std::atomic<int64_t>>(epochs.worker().memory.total_bytes / kReadyShare)),
+      renewing_(epochs.worker().host) {}
 
 Task<std::shared_ptr<const Codebook>> Codebooks::Get(JobId job) {
   const auto [place, fresh] = entries_.try_emplace(job);
@@ -37,18 +38,31 @@ Task<std::shared_ptr<const Codebook>> Codebooks::Get(JobId job) {
   Host& host = epochs_->worker().host;
   entry->used = host.Now();
   const Semaphore::Permit turn = co_await entry->fetching.Acquire();
-  if (entry->codebook && host.Now() - entry->made > kRenewAfter && entry->codebook->LacksAny()) {
-    entry->codebook.reset();
-  }
-  // If this reader leaves, the next one goes on from the same dictionary.
-  while (!entry->codebook || !entry->index.dictionaries().empty()) {
-    const Semaphore::Permit page = co_await pages_.Acquire();
-    if (!entry->codebook) co_await FetchIndex(job, *entry);
-    co_await AddSome(job, *entry);
-    entry->used = entry->made = host.Now();
-    KeepWithinBudget();
+  co_await Complete(job, *entry);
+  if (host.Now() - entry->made > kRenewAfter && renewing_.running() == 0 &&
+      entry->codebook->LacksAny()) {
+    renewing_.Spawn(Renew(job, entry));
   }
   co_return entry->codebook;
+}
+
+// If this reader leaves, the next one goes on from the same dictionary.
+Task<> Codebooks::Complete(JobId job, Entry& entry) {
+  while (!entry.codebook || !entry.index.dictionaries().empty()) {
+    const Semaphore::Permit page = co_await pages_.Acquire();
+    if (!entry.codebook) co_await FetchIndex(job, entry);
+    co_await AddSome(job, entry);
+    entry.used = entry.made = epochs_->worker().host.Now();
+    KeepWithinBudget();
+  }
+}
+
+// Readers go on with the old codebook meanwhile.
+Task<> Codebooks::Renew(JobId job, std::shared_ptr<Entry> entry) {
+  Entry fresh;
+  const Result<> made = co_await Try(Complete(job, fresh));
+  if (made.ok()) entry->codebook = fresh.codebook;
+  entry->made = epochs_->worker().host.Now();
 }
 
 Task<> Codebooks::FetchIndex(JobId job, Entry& entry) {

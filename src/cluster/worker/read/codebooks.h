@@ -12,6 +12,7 @@
 #include "cluster/store/codebook.h"
 #include "runtime/base/signal.h"
 #include "runtime/base/task.h"
+#include "runtime/base/task_group.h"
 #include "runtime/io/host.h"
 
 namespace eshuf {
@@ -39,6 +40,8 @@ class Codebooks {
   };
   using Name = std::pair<uint64_t, uint32_t>;
 
+  Task<> Complete(JobId job, Entry& entry);
+  Task<> Renew(JobId job, std::shared_ptr<Entry> entry);
   Task<> FetchIndex(JobId job, Entry& entry);
   Task<LentDictionary> Lend(JobId job, uint32_t dictionary);
   Task<> AddSome(JobId job, Entry& entry);
@@ -50,6 +53,7 @@ class Codebooks {
   Semaphore pages_{4};  // That are in memory at once.
   std::map<JobId, std::shared_ptr<Entry>> entries_;
   std::map<Name, std::weak_ptr<KeptDictionary>> known_;
+  TaskGroup renewing_;
 };
 
 }  // namespace eshuf

@@ -30,6 +30,9 @@ constexpr size_t kRecordBytesMin = kKiB;
 constexpr Duration kPieceTimeMax = 200ms;
 constexpr int kBorrowingsFew = 2;
 
+// That size is only a guess. A piece that still borrows after so long begins again, at the least.
+constexpr Duration kPieceGivenUpAfter = 3 * kPieceTimeMax;
+
 size_t NextRecordBytes(size_t bytes, int borrowings, Duration took) {
   if (borrowings > kBorrowingsFew && took > kPieceTimeMax) {
     return std::max(bytes / 2, kRecordBytesMin);
@@ -70,9 +73,9 @@ class StridedBody : public Body {
     if (offset == next_piece_.offset) piece_ = next_piece_;
     typename Strided::Cursor cursor;
     std::string_view bytes;
-    Decoding decoding(co_await CodebookIfNeeded());
+    const std::shared_ptr<const Codebook> codebook = co_await CodebookIfNeeded();
+    Decoding decoding(codebook);
     const Instant began = worker_->host.Now();
-    size_t bytes_max = piece_.record_bytes_max;
     int borrowings = 0;
     for (;; ++borrowings) {
       cursor = piece_.cursor;
@@ -80,13 +83,20 @@ class StridedBody : public Body {
       if (!cache) cache = std::make_shared<SegmentCache>(buffer.first(SegmentCache::kBytesMin));
       const PieceMeans means{.cache = *cache,
                              .memory = buffer.subspan(SegmentCache::kBytesMin),
-                             .record_bytes_max = bytes_max,
+                             .record_bytes_max = piece_.record_bytes_max,
                              .decoding = records_.coded() ? &decoding : nullptr};
       co_await worker_->host.Offload([&] { bytes = records_.Next(cursor, means); });
       cache.reset();
       if (!decoding.NeedsAnotherPass()) break;
-      co_await decoding.Borrow();
+      if (offset == piece_.offset && piece_.record_bytes_max > kRecordBytesMin &&
+          worker_->host.Now() - began > kPieceGivenUpAfter) {
+        piece_.record_bytes_max = kRecordBytesMin;
+        decoding = Decoding(codebook);
+      } else {
+        co_await decoding.Borrow();
+      }
     }
+    size_t bytes_max = piece_.record_bytes_max;
     if (cursor.decodes()) {
       bytes_max = NextRecordBytes(bytes_max, borrowings, worker_->host.Now() - began);
     }
