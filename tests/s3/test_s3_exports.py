@@ -1,11 +1,13 @@
 """Exports to S3 that meet faults, and other exports."""
 
 import json
+import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from open_bugs import state_of, within
 from s3_objects import hidden_names, is_put, lines
 from s3_server import KEYS, hold
 from token_files import documents, write_megatron
@@ -308,3 +310,23 @@ def test_a_failure_is_kept_for_a_caller_that_is_away(s3_cluster, proxy, bucket, 
     wait_until(lambda: logged(s3_cluster.folder, "export_ended"), "it has failed")
     proxy.meddle = lambda request: None
     assert poller.ask() == "failed"
+
+
+@pytest.mark.parametrize("shards", [1, 20], ids=["in parts", "whole"])
+def test_a_throttled_export_delays_no_job(start_cluster, proxy, bucket, monkeypatch, shards):
+    for variable, value in KEYS.items():
+        monkeypatch.setenv(variable, value)
+    one = start_cluster(workers=1, memory="2GB")
+    records = random.Random(1).randbytes(80_000_000)
+    one.run("dataset", "add", "data", "-", "--format=fixed:1000", input=records)
+    job = one.shuffle("data", "--seed=1", f"--shards={shards}")
+    proxy.meddle = lambda request: "throttle" if is_put(request, "shard-") else None
+    with one.start("export", job, bucket.url("out")) as export:
+        try:
+            wait_until(lambda: any(fault for *_, fault in proxy.requests), "a shard is held up")
+            other = one.json("submit", "data", "--seed=2")["job"]
+            assert within(90, lambda: state_of(one, other) == "committed")
+        finally:
+            proxy.meddle = lambda request: None
+        assert export.wait() == 0, export.stderr.read()
+    one.run("verify", bucket.url("out"))

@@ -204,24 +204,24 @@ Task<> StreamRecords(EpochReader& reader, uint64_t begin, uint64_t end, Lanes la
 
 Task<> CopyShard(EpochReader& reader, const pb::ShardTarget& target, unsigned threads, Lanes lanes,
                  std::function<void(uint64_t)> progress, ShardCommitter commit,
-                 std::span<char> lent) {
+                 std::span<char> lent, ReadMonitor::Listener monitor) {
   Host& host = reader.host();
   const pb::OutputPlan& plan = target.plan();
   std::unique_ptr<ShardWriter> writer;
-  co_await host.Offload([&] {
+  co_await OffloadMonitored(host, monitor, [&] {
     writer = std::make_unique<ShardWriter>(target.folder(), plan, target.shard(), threads);
     writer->file().Lend(lent);
   });
 
   const PortionSink sink = [&](const Portion& portion) {
     progress(portion.bytes.size());
-    return host.Offload([&] { writer->Append(portion.bytes, portion.sizes); });
+    return OffloadMonitored(host, monitor, [&] { writer->Append(portion.bytes, portion.sizes); });
   };
   Result<> copied = co_await Try(StreamRecords(
       reader, ShardStart(plan.records(), target.shard(), plan.shards()),
       ShardStart(plan.records(), target.shard() + 1, plan.shards()), lanes, sink, Rows::kUnwanted));
 
-  co_await host.Offload([&] {
+  co_await OffloadMonitored(host, monitor, [&] {
     const std::unique_ptr<ShardWriter> ending = std::move(writer);  // Giving up blocks too.
     copied.ThrowIfFailed();
     const pb::WrittenShard written = ending->End();

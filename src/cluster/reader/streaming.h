@@ -12,6 +12,7 @@
 #include "cluster/reader/reader.h"
 #include "cluster/store/segment.h"
 #include "records/files/storage.h"
+#include "records/s3/read_monitor.h"
 #include "runtime/base/task.h"
 
 namespace eshuf {
@@ -55,9 +56,9 @@ using ShardCommitter = std::function<void(const pb::WrittenShard&, FileWriter&)>
 
 // Writes one shard's file, compressing on `threads`, and tells `progress` the size of each portion.
 // Throws kCorrupt, and commits nothing, if the file differs from the manifest. See
-// FileWriter::Lend for `lent`.
+// FileWriter::Lend for `lent`. `monitor` follows the calls to the storage.
 Task<> CopyShard(EpochReader& reader, const pb::ShardTarget& target, unsigned threads, Lanes lanes,
                  std::function<void(uint64_t)> progress, ShardCommitter commit,
-                 std::span<char> lent = {});
+                 std::span<char> lent = {}, ReadMonitor::Listener monitor = nullptr);
 
 }  // namespace eshuf

@@ -16,6 +16,7 @@
 #include <string_view>
 
 #include "records/files/posix_files.h"
+#include "records/s3/read_monitor.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/error.h"
 
@@ -76,14 +77,11 @@ void Start(Call& call) {
 }
 
 // Second by second, so that a pause of this process, or a jump of the clock, counts for little.
-bool Join(const Call& call, std::chrono::seconds patience) {
-  for (auto left = patience.count(); left > 0; --left) {
-    timespec limit{};
-    clock_gettime(CLOCK_REALTIME, &limit);
-    ++limit.tv_sec;
-    if (pthread_timedjoin_np(call.thread, nullptr, &limit) == 0) return true;
-  }
-  return false;
+bool EndsWithinASecond(const Call& call) {
+  timespec limit{};
+  clock_gettime(CLOCK_REALTIME, &limit);
+  ++limit.tv_sec;
+  return pthread_timedjoin_np(call.thread, nullptr, &limit) == 0;
 }
 
 class HungCalls {
@@ -102,7 +100,7 @@ class HungCalls {
       statfs(all.c_str(), &status);
     });
     Start(*probe);
-    if (Join(*probe, std::chrono::seconds(1))) return;
+    if (EndsWithinASecond(*probe)) return;
     lock.lock();
     calls_.push_back(
         {.folder = *around, .mount = mount, .is_probe = true, .call = std::move(probe)});
@@ -160,10 +158,17 @@ HungCalls& AllHungCalls() {
 void Run(const std::string& path, std::chrono::seconds patience, std::function<void()> work) {
   auto call = std::make_unique<Call>(std::move(work));
   Start(*call);
-  if (!Join(*call, patience)) {
+  try {
+    for (std::chrono::seconds waited = 1s; !EndsWithinASecond(*call); ++waited) {
+      if (waited >= patience) {
+        throw Error(ErrorKind::kUnavailable, "{}: its file system has not answered for {} s", path,
+                    patience.count());
+      }
+      if (waited >= kFileCallPatience) ReadMonitor::Tell(waited);
+    }
+  } catch (...) {
     AllHungCalls().Add(path, std::move(call));
-    throw Error(ErrorKind::kUnavailable, "{}: its file system has not answered for {} s", path,
-                patience.count());
+    throw;
   }
   if (call->failure) std::rethrow_exception(call->failure);
 }

@@ -13,6 +13,10 @@ namespace eshuf {
 // For one read or look-up. A task holds its memory meanwhile, which other teams may be waiting for.
 inline constexpr std::chrono::seconds kFileCallPatience{5};
 
+// For calls that may have much to do: writing out, listing and removing. A ReadMonitor can end the
+// wait once it is longer than that for a read.
+inline constexpr std::chrono::seconds kLongCallPatience{120};
+
 // On one mount. It grows with the memory that the process may use.
 size_t SilentFoldersMax();
 

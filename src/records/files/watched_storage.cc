@@ -17,9 +17,6 @@
 namespace eshuf {
 namespace {
 
-// For calls that may have much to do: writing out, listing and removing.
-constexpr std::chrono::seconds kLongCallPatience{120};
-
 // Each step takes a new thread. Only a large worker writes much at once, and so gets a large
 // buffer.
 constexpr size_t kReadStepBytes = 256 * kKiB;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "records/s3/objects.h"
+#include "records/s3/read_monitor.h"
 #include "records/s3/xml.h"
 #include "runtime/base/base64.h"
 #include "runtime/base/crypto.h"
@@ -146,6 +147,9 @@ void ObjectWriter::StartPart() {
 // An MD5 costs as much as all else that is done to a part, so only a refusal asks for it.
 std::string ObjectWriter::PutPart(const Spool& spool, const std::string& sha256,
                                   const HttpQuery& query) {
+  const ReadMonitor monitor([this](Duration /*held_up*/) {
+    if (given_up_) throw Error(ErrorKind::kUnavailable, "{}: it was given up", location_.Url());
+  });
   while (true) {
     const bool with_md5 = parts_need_md5_;
     try {
@@ -163,7 +167,9 @@ std::string ObjectWriter::PutPart(const Spool& spool, const std::string& sha256,
 
 // Returns its spool, emptied.
 Spool ObjectWriter::AwaitOldestPart() {
-  under_way_.front().etag.wait();
+  for (auto waited = 1s; under_way_.front().etag.wait_for(1s) != std::future_status::ready;) {
+    ReadMonitor::Tell(waited++);
+  }
   PartUnderWay part = std::move(under_way_.front());
   under_way_.pop_front();
   part_etags_.push_back(part.etag.get());

@@ -37,6 +37,9 @@ inline constexpr size_t kS3PartsAtOnce = 4;
 class ObjectWriter {
  public:
   explicit ObjectWriter(S3Location location);
+  ObjectWriter(const ObjectWriter&) = delete;
+  ObjectWriter& operator=(const ObjectWriter&) = delete;
+  ~ObjectWriter() { given_up_ = true; }
 
   // Call it before Append, for an object that may be larger than 16 GB.
   void ExpectSize(uint64_t bytes) { part_bytes_ = S3PartBytes(bytes); }
@@ -79,6 +82,7 @@ class ObjectWriter {
   uint64_t part_bytes_ = S3PartBytes(0);
   bool unless_taken_ = false;
   std::atomic<bool> parts_need_md5_ = false;
+  std::atomic<bool> given_up_ = false;  // Parts that are under way then end.
   RunningHash sha256_ = RunningHash::Sha256();
   std::string mark_;  // Random, and kept with a multipart object, so that it can be told as ours.
   std::optional<OpenUpload> upload_;

@@ -1,4 +1,4 @@
-// Lets a server follow blocking reads of input, and end them.
+// Lets a server follow blocking reads of input, and writes that take long, and end them.
 #pragma once
 
 #include <functional>
@@ -10,7 +10,7 @@ namespace eshuf {
 
 // While it exists, this thread calls `listener` before each read, and again and again while it
 // waits for a store. The argument says how long a store has held it up, if one has. What the
-// listener throws ends the read.
+// listener throws ends the call.
 class ReadMonitor {
  public:
   using Listener = std::function<void(Duration held_up)>;
@@ -35,5 +35,15 @@ class ReadMonitor {
   Listener listener_;
   const ReadMonitor* outer_;
 };
+
+// As Host::Offload, under a monitor with that listener, if there is one.
+inline Task<> OffloadMonitored(Host& host, ReadMonitor::Listener listener,
+                               std::function<void()> step) {
+  if (!listener) return host.Offload(std::move(step));
+  return host.Offload([listener = std::move(listener), step = std::move(step)] {
+    const ReadMonitor monitor(listener);
+    step();
+  });
+}
 
 }  // namespace eshuf

@@ -74,7 +74,10 @@ Task<MemoryPool::Grant> MemoryPool::Take(size_t bytes, uint64_t rank, size_t bel
       bottom_.first_bytes = floor + Footprint(taken);
       const size_t end =
           std::max(bottom_.first_bytes, std::min(below, capacity() - top_.Awaited()));
-      if (std::optional<Grant> grant = TryTake(taken, end)) co_return std::move(*grant);
+      std::optional<Grant> grant = TryTake(taken, end);
+      if (!grant) continue;
+      ++served_;
+      co_return std::move(*grant);
     }
     if (counted) continue;
     counted.reset(this);

@@ -89,6 +89,11 @@ class MemoryPool {
   [[nodiscard]] bool contended() const { return !bottom_.line.empty() || !top_.line.empty(); }
   [[nodiscard]] bool shuts_out_any() const { return shut_out_ > 0; }
 
+  // While anybody waits in the line of Take, how many have been served there.
+  [[nodiscard]] std::optional<uint64_t> line_progress() const {
+    return bottom_.line.empty() ? std::nullopt : std::optional(served_);
+  }
+
  private:
   using Gaps = std::map<char*, size_t>;
 
@@ -119,6 +124,7 @@ class MemoryPool {
   };
   std::map<size_t, Lasting> lasting_;
   size_t shut_out_ = 0;  // Until they have been served.
+  uint64_t served_ = 0;
   Signal lasting_changed_;
 };
 

@@ -111,6 +111,8 @@ class Semaphore {
     co_return Permit(this);
   }
 
+  [[nodiscard]] bool contended() const { return !line_.empty(); }
+
  private:
   size_t free_;
   TurnLine line_;

@@ -1,5 +1,6 @@
 // Writes shards to storage that all workers see, and checks those that are there.
 #include <algorithm>
+#include <atomic>
 #include <optional>
 
 #include "cluster/protocol/export_limits.h"
@@ -7,6 +8,7 @@
 #include "cluster/reader/streaming.h"
 #include "cluster/worker/read/bearer_leases.h"
 #include "cluster/worker/read/service.h"
+#include "records/files/watchdog.h"
 #include "records/output/claim.h"
 #include "records/output/marker.h"
 #include "records/output/shard_check.h"
@@ -32,10 +34,7 @@ class ExportService {
   Task<> Export(const pb::ExportShard& request, Caller caller) {
     caller.Require(pb::Claims::CLUSTER, 0);
     Status status;
-    co_await Race(
-        worker_->host, Work(request, status),
-        Race(worker_->host, Watch(request, caller.channel, status), GiveWayAtStandstill(status)));
-    status.slot.reset();
+    co_await Race(worker_->host, Persist(request, status), Watch(request, caller.channel, status));
     status.progress.set_done(true);
     co_await caller.channel.Send(status.progress);
   }
@@ -50,6 +49,16 @@ class ExportService {
     pb::ExportProgress progress;
     std::optional<Error> stop;  // Why the work must not go on.
     Semaphore::Permit slot;     // It is given up if the work stands still.
+    std::atomic<bool> is_in_the_way = false;
+    std::atomic<bool> gave_way = false;
+
+    ReadMonitor::Listener monitor() {
+      return [this](Duration held_up) {
+        if (held_up == 0s || !is_in_the_way) return;
+        gave_way = true;
+        throw Error(ErrorKind::kUnavailable, "the output's storage holds up other work");
+      };
+    }
 
     void Count(uint64_t bytes) {
       if (stop) throw Error(*stop);
@@ -63,7 +72,28 @@ class ExportService {
     if (!seen) throw Error(ErrorKind::kNotFound, "it does not see a file that was just written");
   }
 
-  Task<> Work(const pb::ExportShard& request, Status& status) {
+  // A shard that has given way stays away for as long as it stood still, and then has twice the
+  // patience. So neither it nor the other work starves.
+  Task<> Persist(const pb::ExportShard& request, Status& status) {
+    Host& host = worker_->host;
+    Instant folder_due = host.Now();  // It is refused until the call that was left has returned.
+    for (Duration patience = kExportStandstill;;) {
+      const Result<> done = co_await Try(Work(request, status, patience));
+      status.slot.reset();
+      status.is_in_the_way = false;
+      const bool gave_way = status.gave_way.exchange(false);
+      if (gave_way) folder_due = host.Now() + kLongCallPatience;
+      if (!done.Is(ErrorKind::kUnavailable) || host.Now() >= folder_due) {
+        co_return done.ThrowIfFailed();
+      }
+      status.progress.set_bytes(0);
+      status.progress.set_waiting_for("the output folder to answer");
+      co_await host.Sleep(gave_way ? std::exchange(patience, 2 * patience) : 1s);
+      if (status.stop) throw Error(*status.stop);
+    }
+  }
+
+  Task<> Work(const pb::ExportShard& request, Status& status, Duration patience) {
     status.progress.set_waiting_for("other exports");
     const Semaphore::Permit under_way = co_await under_way_.Acquire();
     Semaphore::Permit slot = co_await slots_.Acquire();
@@ -74,6 +104,8 @@ class ExportService {
         co_await worker_->work.Take((kLanes * lane_bytes) + heap_bytes);
     status.progress.clear_waiting_for();
     status.slot = std::move(slot);
+    TaskGroup watching(worker_->host);
+    watching.Spawn(GiveWayAtStandstill(status, patience));
     co_await bearers_.Confirm(request.bearer());
     if (!request.marker().empty()) co_await RequireMarker(request.marker());
     ReturnPages(memory.bytes().last(heap_bytes));
@@ -84,7 +116,7 @@ class ExportService {
   Task<> Read(const pb::ExportShard& request, std::span<char> buffer, Status& status) {
     const pb::ShardTarget& target = request.target();
     std::unique_ptr<ShardCheck> check;
-    co_await worker_->host.Offload([&] {
+    co_await OffloadMonitored(worker_->host, status.monitor(), [&] {
       const Claim claim{.folder = target.folder(), .name = request.claim()};
       check = std::make_unique<ShardCheck>(target.folder(), target.plan(), target.shard(),
                                            target.bytes(), target.crc32(), request.index_offset(),
@@ -98,7 +130,8 @@ class ExportService {
   Task<> ReadToEnd(ShardCheck& check, std::span<char> buffer, Status& status) {
     size_t bytes = 0;
     do {
-      co_await worker_->host.Offload([&] { bytes = check.Step(buffer); });
+      co_await OffloadMonitored(worker_->host, status.monitor(),
+                                [&] { bytes = check.Step(buffer); });
       status.Count(bytes);
     } while (bytes > 0);
   }
@@ -107,7 +140,7 @@ class ExportService {
     const pb::ShardTarget& target = request.target();
     bool is_there = false;  // If two coordinators were asked for the export, they share the work.
     const Claim claim{.folder = target.folder(), .name = request.claim()};
-    co_await worker_->host.Offload([&] {
+    co_await OffloadMonitored(worker_->host, status.monitor(), [&] {
       claim.Require();
       is_there = claim.ReadNote(target.plan(), target.shard()).has_value();
     });
@@ -122,7 +155,7 @@ class ExportService {
     };
     const std::optional<MemoryPool::Grant> lent = RoomForParts(target);
     co_await CopyShard(reader, target, 1, {buffer, kLanes}, count, commit,
-                       lent ? lent->bytes() : std::span<char>());
+                       lent ? lent->bytes() : std::span<char>(), status.monitor());
     status.progress.set_stamp(stamp);
   }
 
@@ -142,15 +175,24 @@ class ExportService {
     co_await Forever();
   }
 
-  // A write that hangs cannot be told from a slow one, so it goes on, beside the next in line.
-  Task<> GiveWayAtStandstill(Status& status) {
-    for (Duration still{}; still < kExportStandstill;) {
+  // A write that hangs cannot be told from a slow one, so it goes on, beside the next in line. Only
+  // if other work stands still behind it must it give way. It then loses what it has done, so it
+  // first waits as long as that took.
+  Task<> GiveWayAtStandstill(Status& status, Duration patience) {
+    Duration still{};
+    Duration others_still{};
+    for (Duration spent = 1s;; spent += 1s) {
       const uint64_t bytes = status.progress.bytes();
+      const std::optional<uint64_t> line = worker_->work.line_progress();
       co_await worker_->host.Sleep(1s);
-      still = status.slot && status.progress.bytes() == bytes ? still + 1s : 0s;
+      still = status.progress.bytes() == bytes ? still + 1s : 0s;
+      const bool any_waits =
+          under_way_.contended() || (line && line == worker_->work.line_progress());
+      others_still = any_waits ? others_still + 1s : 0s;
+      if (still >= kExportStandstill) status.slot.reset();
+      status.is_in_the_way =
+          others_still >= kExportStandstill && still >= std::max(patience, spent / 2);
     }
-    status.slot.reset();
-    co_await Forever();
   }
 
   Task<> Tell(Channel& channel, Status& status) {
