@@ -1,10 +1,10 @@
 // A job waits for its blocks, whatever has become of their holders or its coordinator meanwhile.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <functional>
 #include <nlohmann/json.hpp>
+#include <ranges>
 #include <set>
 #include <string>
 #include <vector>
@@ -66,7 +66,7 @@ TEST(MovedBlocks, AJobWaitsForHoldersThatGotThemAfterItBegan) {
   EXPECT_EQ(Play(1, plan, RebootTheNewHolders).violation, "");
 }
 
-using Strike = void (*)(Cluster&, Server&);
+using Strike = std::function<void(Cluster&, Server&)>;
 
 Task<> StrikeAHolderOfACache(Strike strike, Cluster& cluster, ApiClient& api) {
   constexpr uint32_t kParts = 20;
@@ -86,18 +86,21 @@ TEST(MovedBlocks, AJobGoesRoundAnOnlyHolderWhoseDiskHangs) {
   EXPECT_EQ(Play(1, {.machines = 5}, std::bind_front(StrikeAHolderOfACache, hang)).violation, "");
 }
 
-// Expected to fail, see journal/bugs/slow-way-round-a-feud.md.
-TEST(OpenBug, AJobGoesRoundAnOnlyHolderWhoseLinksAreBroken) {
-  const Strike cut = [](Cluster& cluster, Server& holder) {
-    for (Server* other : cluster.Workers()) {
-      if (other == &holder) continue;
-      holder.process.network().Cut(other->process.network());
-      other->process.network().Cut(holder.process.network());
-    }
-  };
-  const std::string violation =
-      Play(1, {.machines = 5}, std::bind_front(StrikeAHolderOfACache, cut)).violation;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "the job: no answer");
+void CutOffFrom(size_t others, Cluster& cluster, Server& holder) {
+  std::vector<Server*> workers = cluster.Workers();
+  std::erase(workers, &holder);
+  for (Server* other : workers | std::views::take(others)) {
+    holder.process.network().Cut(other->process.network());
+    other->process.network().Cut(holder.process.network());
+  }
+}
+
+TEST(MovedBlocks, AJobGoesRoundAnOnlyHolderWhoseLinksAreBroken) {
+  for (const auto [machines, links] : {std::pair(5U, 4U), {5, 2}, {5, 1}, {3, 2}, {3, 1}, {2, 1}}) {
+    const Strike cut = std::bind_front(CutOffFrom, links);
+    const Script script = std::bind_front(StrikeAHolderOfACache, cut);
+    EXPECT_EQ(Play(1, {.machines = machines}, script).violation, "") << links << " of " << machines;
+  }
 }
 
 Task<> RebootDrainingHoldersAndCoordinators(Cluster& cluster, ApiClient& api) {

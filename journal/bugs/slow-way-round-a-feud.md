@@ -15,5 +15,14 @@ worker that is in most of them, until no pair is left. It tries that worker agai
 
 **Cost.** A link that breaks for a few seconds keeps one of its ends from new work for half a minute. Each job learns for itself, which takes it about 3 s.
 
-**Still open.** An independent tester (a model) showed that this does not help if that worker is the only holder of a cache's blocks. It answers the coordinator, so nobody reads them from the source, and the job
-does not end. `OpenBug.AJobGoesRoundAnOnlyHolderWhoseLinksAreBroken` is expected to fail.
+## On a cache
+
+An independent tester (a model) showed that this did not help if that worker was the only holder of a cache's blocks. It answered the coordinator, so nobody read them from the source, and the job
+never ended.
+
+**Fix.** The job has blocks whose holders it all avoids read from the source, by other workers. They stay readable meanwhile, so a source that is gone fails no job that would have ended.
+On two machines the link was not even reported, since no pull ever ended to show what is usual. There it now counts as broken after 15 s.
+
+**Test.** `MovedBlocks.AJobGoesRoundAnOnlyHolderWhoseLinksAreBroken`, with two to five machines, and one to all of the holder's links.
+
+**Cost.** One broken link has one machine's share of a cache read again, and by each later job if the healer has removed the second copies by then.

@@ -184,6 +184,14 @@ std::string BlockSupply::Explain(uint32_t slot, BlockState state,
   return cause.empty() ? what : fmt::format("{} ({})", what, cause);
 }
 
+bool BlockSupply::IsCutOff(uint32_t slot) const {
+  const std::set<WorkerId>& cut_off = crew_->cut_off();
+  return !cut_off.empty() && !slots_->in_place(slot) &&
+         std::ranges::all_of(slots_->holders(slot), [&](WorkerId holder) {
+           return cut_off.contains(holder) || !crew_->Answers(holder);
+         });
+}
+
 Task<> BlockSupply::Search(std::vector<uint32_t> slots) {
   const std::vector<uint32_t> readable = co_await slots_->Rediscover(fleet_, slots);
   std::map<uint32_t, std::vector<uint32_t>> missing;  // By dataset.
@@ -191,7 +199,9 @@ Task<> BlockSupply::Search(std::vector<uint32_t> slots) {
   for (auto next = readable.begin(); const uint32_t slot : slots) {
     if (next != readable.end() && *next == slot) {
       doubted_.erase(*next++);
-    } else if (const uint32_t block = slots_->FirstOfItsBlock(slot); !is_missing[block]) {
+      if (!IsCutOff(slot)) continue;
+    }
+    if (const uint32_t block = slots_->FirstOfItsBlock(slot); !is_missing[block]) {
       is_missing[block] = true;
       missing[slots_->dataset(slot)].push_back(slots_->index(slot));
     }
@@ -219,7 +229,7 @@ Task<> BlockSupply::FollowMoves(uint32_t dataset, const std::vector<uint32_t>& s
 }
 
 Task<> BlockSupply::AskSource(uint32_t dataset, std::vector<uint32_t> blocks) {
-  BlocksWanted wanted{.places = std::move(blocks)};
+  BlocksWanted wanted{.places = std::move(blocks), .cut_off = crew_->cut_off()};
   const auto note_waves = [&](size_t begin, size_t end) {
     for (auto slot = static_cast<uint32_t>(begin); slot < end; ++slot) {
       if (slots_->dataset(slot) != dataset) continue;

@@ -52,7 +52,8 @@ class BlockSupply {
   // disk may still have it, and as the job's Rereader does.
   void EndRound();
 
-  // Has the workers asked again who holds these blocks. They stay readable meanwhile.
+  // Has the workers asked again who holds these blocks, and the source for those whose holders are
+  // all cut off. They stay readable meanwhile.
   void Recheck(SlotRange slots);
 
   // For every partition task that has ended.
@@ -91,6 +92,7 @@ class BlockSupply {
                                  const Absentees& absentees) const;
   [[nodiscard]] std::string Explain(uint32_t slot, BlockState state,
                                     const Absentees& absentees) const;
+  [[nodiscard]] bool IsCutOff(uint32_t slot) const;
   void StartSearch();
   Task<> Search(std::vector<uint32_t> slots);
   Task<> FollowMoves(uint32_t dataset, const std::vector<uint32_t>& slots);

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string_view>
 #include <tuple>
 #include <unordered_map>
@@ -55,6 +56,10 @@ class Crew {
   // What all of the job's waits grow by, because most workers stall or are slow.
   [[nodiscard]] Duration slack() const { return std::max(fleet_.slack(), own_slack_); }
   void set_own_slack(Duration slack) { own_slack_ = slack; }
+
+  // Those that the job does without for their broken links.
+  [[nodiscard]] const std::set<WorkerId>& cut_off() const { return cut_off_; }
+  void set_cut_off(const std::set<WorkerId>& workers) { cut_off_ = workers; }
 
   [[nodiscard]] bool TookPart(WorkerId worker) const;
 
@@ -143,6 +148,7 @@ class Crew {
   uint64_t memory_bytes_;  // At first, of the smallest worker when the job was planned.
   JobRoom room_;
   Duration own_slack_{};
+  std::set<WorkerId> cut_off_;
   std::unordered_map<WorkerId, WorkerState> states_;
   std::map<WorkerId, Lateness> late_;
   std::map<WorkerId, Instant> failed_;

@@ -372,7 +372,8 @@ void Lateness::AvoidBrokenLinks(std::span<const Attempt* const> under_way, Crew:
   for (const auto [worker, with] : late) {
     if (with == Late::kSigns) broken_links_.Forget(worker);
   }
-  for (const WorkerId worker : broken_links_.ToAvoid(now)) {
+  crew_->set_cut_off(broken_links_.ToAvoid(now));
+  for (const WorkerId worker : crew_->cut_off()) {
     if (crew_->LateWith(worker) < Late::kWaves) {
       fleet_.host.Log("links_broken", "{} and other workers cannot reach one another",
                       fleet_.roster.Find(worker)->name());

@@ -214,7 +214,7 @@ std::set<SlotRange> RunPlanner::FindStranded() {
   for (const PlannedRun& run : table_.runs()) {
     if (!incarnations_.contains(run.worker) || ShouldMove(run)) {
       stranded.insert(run.slots);
-    } else if (fleet_.roster.Find(run.worker)->stuck()) {
+    } else if (fleet_.roster.Find(run.worker)->stuck() || crew_->cut_off().contains(run.worker)) {
       supply_->Recheck(run.slots);  // It can move once healing or the source has given it a holder.
       gaps_to_fill_ = true;         // That begins the search.
     }

@@ -50,13 +50,14 @@ Task<> SourcePass::Run(const BlocksWanted& needed, Scope scope) {
   Roster& roster = fleet_.roster;
   for (const uint32_t block : needed.places) blocks_[block].needed = true;
   disk_use_ = scope == Scope::kNeeded ? DiskUse::kStore : DiskUse::kWork;
+  cut_off_ = needed.cut_off;
   std::optional<uint64_t> generation;
   size_t width = 0;
   TaskGroup reads(fleet_.host);
   while (true) {
     if (const auto before = std::exchange(generation, roster.generation()); before != generation) {
       const bool more = scope == Scope::kAllOutOfReach && co_await MarkOutOfReach();
-      if (more || !before) co_await PlanMarked(needed.waves);
+      if (more || !before) co_await PlanMarked(needed);
       width = StretchesAtOnce(roster);
     }
     for (; !queue_.empty() && reads.running() < width && MayBeginMore(); queue_.pop_front()) {
@@ -75,7 +76,8 @@ Task<> SourcePass::Run(const BlocksWanted& needed, Scope scope) {
 Task<bool> SourcePass::MarkOutOfReach() {
   std::unordered_set<WorkerId> now;
   for (const auto& [id, member] : fleet_.roster.members()) {
-    if (member.reach == Reach::kAnswers || member.stalls) now.insert(id);
+    if ((member.reach == Reach::kAnswers || member.stalls) && !cut_off_.contains(id))
+      now.insert(id);
   }
   const auto answers = [&now](WorkerId worker) { return now.contains(worker); };
   const auto before = std::exchange(answering_, now);
@@ -90,7 +92,7 @@ Task<bool> SourcePass::MarkOutOfReach() {
   co_return true;
 }
 
-Task<> SourcePass::PlanMarked(std::span<const uint32_t> waves) {
+Task<> SourcePass::PlanMarked(const BlocksWanted& needed) {
   std::vector<uint32_t> marked;
   for (uint32_t index = 0; index < blocks_.size(); ++index) {
     const Marks marks = blocks_[index];
@@ -100,7 +102,7 @@ Task<> SourcePass::PlanMarked(std::span<const uint32_t> waves) {
   std::vector<uint32_t> lost;
   const auto blob_at = [&](size_t number) { return document_->item(marked[number]).blob(); };
   const auto note = [&](size_t number, const Copies& copies) {
-    if (!copies.readable()) lost.push_back(marked[number]);
+    if (!needed.IsAnyOfUse(copies)) lost.push_back(marked[number]);
   };
   co_await SeekEach(fleet_, marked.size(), blob_at, note);
   SourcePlan plan;
@@ -118,7 +120,7 @@ Task<> SourcePass::PlanMarked(std::span<const uint32_t> waves) {
   for (SourceStretch& stretch : std::exchange(queue_, {})) {
     uint32_t first = UINT32_MAX;
     for (const SourceStretch::Wanted one : stretch.wanted) {
-      if (!waves.empty()) first = std::min(first, waves[one.block]);
+      if (!needed.waves.empty()) first = std::min(first, needed.waves[one.block]);
     }
     const std::pair turn(first, !IsNeeded(stretch));
     by_turn.emplace(turn, std::move(stretch));
@@ -133,7 +135,8 @@ bool SourcePass::IsNeeded(const SourceStretch& stretch) const {
 
 bool SourcePass::HoldersAreBack(const SourceStretch& stretch) const {
   const auto answers = [&](WorkerId worker) {
-    return fleet_.roster.IsLive(worker) && fleet_.roster.Find(worker)->reach == Reach::kAnswers;
+    return fleet_.roster.IsLive(worker) && fleet_.roster.Find(worker)->reach == Reach::kAnswers &&
+           !cut_off_.contains(worker);
   };
   return std::ranges::all_of(stretch.wanted, [&](SourceStretch::Wanted one) {
     const pb::Block block = document_->item(one.block);
@@ -223,8 +226,8 @@ const Member* SourcePass::Choose(const pb::RereadUnit& request, const std::set<W
   const uint64_t bytes = BytesOfBlocks(request);
   std::vector<const Member*> workers = fleet_.roster.Unstuck();
   std::erase_if(workers, [&](const Member* worker) {
-    return tried.contains(worker->id()) || worker->disk_fails() ||
-           lacks_room(worker, request.blocks(0).block().blob().size());
+    return tried.contains(worker->id()) || cut_off_.contains(worker->id()) ||
+           worker->disk_fails() || lacks_room(worker, request.blocks(0).block().blob().size());
   });
   if (workers.empty()) return nullptr;
   const auto first = static_cast<ptrdiff_t>(fleet_.host.Random() % workers.size());

@@ -5,7 +5,6 @@
 #include <deque>
 #include <optional>
 #include <set>
-#include <span>
 #include <string>
 #include <unordered_map>
 #include <unordered_set>
@@ -69,7 +68,7 @@ class SourcePass {
   };
 
   Task<bool> MarkOutOfReach();
-  Task<> PlanMarked(std::span<const uint32_t> waves);
+  Task<> PlanMarked(const BlocksWanted& needed);
   [[nodiscard]] bool IsNeeded(const SourceStretch& stretch) const;
   [[nodiscard]] bool HoldersAreBack(const SourceStretch& stretch) const;
   [[nodiscard]] bool MayBeginMore() const;
@@ -91,6 +90,7 @@ class SourcePass {
   RecentRoots roots_;
 
   DiskUse disk_use_ = DiskUse::kWork;
+  std::set<WorkerId> cut_off_;
   std::vector<Marks> blocks_;
   std::optional<std::unordered_set<WorkerId>> answering_;
   std::deque<SourceStretch> queue_;

@@ -124,9 +124,9 @@ Task<bool> TryForShuffle(CoordinatorContext& coordinator, OwnerId dataset,
   std::vector<uint32_t> missing;
   const auto blob_at = [&](size_t number) { return document->item(blocks.places[number]).blob(); };
   const auto note = [&](size_t number, const Copies& copies) {
-    if (copies.readable()) return;
+    if (blocks.IsAnyOfUse(copies)) return;
     missing.push_back(blocks.places[number]);
-    may_come_back |= !copies.away.empty();
+    may_come_back |= copies.readable() || !copies.away.empty();
     gone.insert(copies.gone.begin(), copies.gone.end());
   };
   co_await SeekEach(coordinator.fleet, blocks.places.size(), blob_at, note);

@@ -310,15 +310,15 @@ void Puller::ReportBrokenLinks(Duration passed) {
   for (const Source& source : sources_) {
     if (source.awaits_answer) awaited.emplace(source.peer.id());
   }
+  // With only one other source, no pull may ever end to show what is usual.
+  Duration patience = sources_total_ <= 2 ? kPullPatience : Duration::max();
+  if (pulls_done_ > 0) {
+    patience = std::max<Duration>(kDeadAfter, kUsualPullsInAStall * pull_time_ / pulls_done_);
+  }
   task_->status.clear_cut_off_from();
   for (const WorkerId source : awaited) {
     const Duration waited = unanswered_for_[source] += passed;
-    if (pulls_done_ > 0 &&
-        waited >
-            task_->state.slack +
-                std::max<Duration>(kDeadAfter, kUsualPullsInAStall * pull_time_ / pulls_done_)) {
-      task_->status.add_cut_off_from(source);
-    }
+    if (waited - task_->state.slack > patience) task_->status.add_cut_off_from(source);
   }
 }
 
