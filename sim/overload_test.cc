@@ -140,6 +140,44 @@ TEST_P(LongStalls, AJobCommitsThroughThem) {
 INSTANTIATE_TEST_SUITE_P(Seconds, LongStalls, testing::Values(2, 4, 13, 20, 30),
                          testing::PrintToStringParamName());
 
+Task<> StallByTheClock(Duration first, Duration period, Cluster& cluster, Process& worker) {
+  co_await cluster.client.Sleep(first);
+  for (;; co_await cluster.client.Sleep(1s)) {
+    ++worker.pauses;
+    co_await cluster.client.Sleep(period - 1s);
+    --worker.pauses;
+  }
+}
+
+struct Turns {
+  int stalling;
+  bool last_is_dead = false;  // The epoch then needs three copies.
+};
+
+// No two that stall are ever awake together.
+Task<> ShuffleThroughStallsInTurn(Turns turns, Cluster& cluster, ApiClient& api) {
+  constexpr Duration kPeriod = 16s;
+  co_await AddDataset(api, "data", turns.last_is_dead ? 1'000'000 : 5'000'000, 4);
+  if (turns.last_is_dead) cluster.Workers().back()->Halt(false);
+  TaskGroup faults(cluster.client);
+  for (int index = 0; index < turns.stalling; ++index) {
+    faults.Spawn(StallByTheClock(index * kPeriod / turns.stalling, kPeriod, cluster,
+                                 cluster.Workers()[index]->process));
+  }
+  co_await cluster.client.Sleep(kPeriod + 1s);
+  co_await Within(cluster.client, 200 * kPeriod, "the job", TimeJob(api, "data", "1", false));
+}
+
+TEST(Overload, AJobCommitsWhileWorkersStallInTurn) {
+  ClusterPlan plan = Plan();
+  plan.machines = 6;
+  plan.worker_memory_bytes = 64'000'000;
+  for (const Turns turns : {Turns{5}, Turns{6}, Turns{5, true}}) {
+    const Script script = std::bind_front(ShuffleThroughStallsInTurn, turns);
+    EXPECT_EQ(Play(1, plan, script).violation, "") << turns.stalling << ' ' << turns.last_is_dead;
+  }
+}
+
 // To the coordinator, the outages look like stalls of all workers.
 Task<> LeaveBesideADeathAfterOutages(Duration outage, Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 200'000, 16);

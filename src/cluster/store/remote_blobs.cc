@@ -72,11 +72,13 @@ Task<RpcClient::Call> OpenRemoteBlob(RpcClient& rpc, pb::Peer worker, const pb::
 }
 
 RemoteBlobStream::RemoteBlobStream(RpcClient& rpc, pb::Blob blob, std::vector<pb::Peer> holders,
-                                   uint64_t offset, uint64_t size, Duration patience)
+                                   uint64_t offset, uint64_t size, Duration patience,
+                                   Duration slack)
     : rpc_(&rpc),
       blob_(std::move(blob)),
-      failover_(blob_.name(), std::move(holders),
-                {.stall = std::min(kStallPatience, patience / 3), .silence = patience}),
+      failover_(
+          blob_.name(), std::move(holders),
+          {.stall = std::min(kStallPatience, patience / 3) + slack, .silence = patience + slack}),
       offset_(offset),
       left_(size) {}
 

@@ -41,11 +41,12 @@ Task<RpcClient::Call> OpenRemoteBlob(RpcClient& rpc, pb::Peer worker, const pb::
                                      bool is_step = false);
 
 // Bytes [offset, offset + size) of a blob, from the first of `holders` that has them.
-// If a connection or a holder fails part-way, the next one goes on from there.
+// If a connection or a holder fails part-way, the next one goes on from there. All its waits grow
+// by `slack`.
 class RemoteBlobStream {
  public:
   RemoteBlobStream(RpcClient& rpc, pb::Blob blob, std::vector<pb::Peer> holders, uint64_t offset,
-                   uint64_t size, Duration patience = kDefaultPatience);
+                   uint64_t size, Duration patience = kDefaultPatience, Duration slack = {});
 
   // The next checked bytes, in the front of `into`, which has room for kFrameBytes or all that is
   // left. Empty at the end. Throws as Failover::Run does.

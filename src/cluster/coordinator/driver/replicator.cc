@@ -51,7 +51,8 @@ Task<std::set<pb::Segment*>> Replicator::Reach(std::span<pb::Segment> segments, 
     pb::Blob& blob = *segment.mutable_blob();
     if (blob.holders().empty()) continue;
     for (const WorkerId holder : HoldersOf(copied_[blob.name()])) {
-      if (fleet_.roster.IsLive(holder) && !Lists(blob, holder)) blob.add_holders(holder);
+      if (fleet_.IsAtHand(*fleet_.roster.Find(holder)) && !Lists(blob, holder))
+        blob.add_holders(holder);
     }
     blobs.Append(BlobList(blob));
     by_source[WorkerId(blob.holders(0))].push_back(&segment);

@@ -68,7 +68,7 @@ Task<> ThrowOnceUnwell(Fleet fleet, WorkerId holder, Duration patience) {
   co_await fleet.host.Sleep(patience);
   fleet.roster.Doubt(holder);
   const Member& member = *fleet.roster.Find(holder);
-  while ((member.live || fleet.ViewOf(member).stalls) && !member.disk_fails()) {
+  while (fleet.IsAtHand(member) && !member.disk_fails()) {
     co_await fleet.host.Sleep(kPauseBeforeRetry);
   }
   throw Error(ErrorKind::kUnavailable, "{} is silent, or its disk fails", member.name());

@@ -28,7 +28,7 @@ Task<> SurveyOne(Fleet fleet, const pb::SurveyJob& request, Duration patience, W
       fleet.rpc.Ask<pb::JobSurvey>(survey.worker->peer(), request, patience + fleet.slack()));
   if (found.ok()) {
     survey.found = std::move(found.value());
-  } else if (survey.worker->live || fleet.ViewOf(*survey.worker).stalls) {
+  } else if (fleet.IsAtHand(*survey.worker)) {
     unanswered.push_back(&survey);
   }
 }
@@ -38,7 +38,7 @@ Task<std::vector<WorkerSurvey>> SurveyWorkers(Fleet fleet, const ShuffleSpec& sp
   co_await fleet.roster.Settled();
   std::vector<WorkerSurvey> surveys;
   for (const auto& [id, member] : fleet.roster.members()) {
-    if (member.live || fleet.ViewOf(member).stalls) surveys.push_back({.worker = &member});
+    if (fleet.IsAtHand(member)) surveys.push_back({.worker = &member});
   }
   pb::SurveyJob request;
   request.set_job(spec.job);

@@ -148,12 +148,8 @@ bool IsSmallJob(uint64_t bytes, uint64_t workers, uint64_t work_bytes_each) {
 }
 
 std::vector<const Member*> WorkersAtHand(const Roster& roster) {
-  std::vector<const Member*> workers = roster.Usable();
-  if (roster.slack_for_jobs() == 0s) return workers;
-  const size_t usable = workers.size();
-  for (const auto& [id, member] : roster.members()) {
-    if (member.for_jobs.stalls && !member.drains() && !member.replaced) workers.push_back(&member);
-  }
+  std::vector<const Member*> workers = roster.UsableOrStalling();
+  const size_t usable = std::ranges::count_if(workers, &Member::live);
   if (workers.size() <= 2 * usable) workers.resize(usable);
   return workers;
 }

@@ -40,6 +40,9 @@ constexpr Duration kSlowReceiverRest = 20s;
 constexpr Duration kDrainIsNew = 1min;
 constexpr Duration kDrainWaits = 3s;  // For the copies of an outdated plan.
 
+// Both ends of a copy may stall. Only a job waits for that.
+Duration TimeForStalls(Fleet fleet) { return fleet.is_for_job ? 2 * fleet.slack() : 0s; }
+
 size_t SendsAtOnce(const Member& worker, Urgency urgency) {
   const uint64_t most =
       urgency <= Urgency::kDataset ? kUrgentCopiesForEachLink : kCopiesForEachLink;
@@ -48,8 +51,8 @@ size_t SendsAtOnce(const Member& worker, Urgency urgency) {
   return std::max<size_t>(2, for_link / std::max(worker.heartbeat.link_users(), 1U));
 }
 
-Task<> Order(RpcClient& rpc, pb::Peer worker, const pb::CopyBlob& request) {
-  co_await rpc.Ask(std::move(worker), request);
+Task<> Order(RpcClient& rpc, pb::Peer worker, const pb::CopyBlob& request, Duration patience) {
+  co_await rpc.Ask(std::move(worker), request, patience);
 }
 
 }  // namespace
@@ -160,7 +163,8 @@ const Member* Copier::ChooseDestination(Cargo cargo, std::span<const WorkerId> a
   };
   const auto bid = [&](const Member& worker) -> std::optional<Bid> {
     if (tried.contains(worker.id()) || !HasRoom(worker, cargo, urgency)) return std::nullopt;
-    return Bid{.is_late = worker.late != Late::kNothing || has_enough(worker.id()) ||
+    return Bid{.is_late = worker.late != Late::kNothing || !worker.live ||
+                          has_enough(worker.id()) ||
                           fleet_.host.Now() < receiving_[worker.id()].slow_until,
                .load = static_cast<int64_t>(receiving_[worker.id()].load),
                .turn = static_cast<uint64_t>(10 * roster.disks().Fullness(worker.id()))};
@@ -180,7 +184,7 @@ Task<> Copier::ThrowIfItDawdles(Cargo cargo, WorkerId destination, int patience)
     return in.first != destination && in.second.running > 0;
   };
   for (int times = 1;; ++times) {
-    co_await fleet_.host.Sleep(patience * AmpleTimeFor(cargo));
+    co_await fleet_.host.Sleep((patience * AmpleTimeFor(cargo)) + TimeForStalls(fleet_));
     if (time_allowed_ == 0s ? std::ranges::none_of(receiving_, is_another)
                             : times * time_allowed_ > kDawdlingFactor * time_taken_) {
       throw Error(ErrorKind::kUnavailable, "a copy takes too long");
@@ -210,9 +214,14 @@ Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency 
                             std::function<const Member*()> choose, CopyBatch* batch, int patience,
                             bool is_retry) {
   Roster& roster = fleet_.roster;
-  std::erase_if(sources, [&](WorkerId source) { return !roster.IsLive(source); });
+  const auto is_away = [&](WorkerId source) {
+    return roster.Find(source) == nullptr || !fleet_.IsAtHand(*roster.Find(source));
+  };
+  std::erase_if(sources, is_away);
   if (sources.empty()) co_return false;
-  std::ranges::sort(sources, {}, [this](WorkerId source) { return sending_[source].load; });
+  std::ranges::sort(sources, {}, [&](WorkerId source) {
+    return std::pair(!roster.IsLive(source), sending_[source].load);
+  });
   sending_[sources.front()].limit = SendsAtOnce(*roster.Find(sources.front()), urgency);
   Passage out(sending_[sources.front()]);
   co_await out.Enter(urgency, is_retry);
@@ -229,10 +238,11 @@ Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency 
   }
 
   pb::CopyBlob request;
+  request.set_slack_ms(TimeForStalls(fleet_) / 2ms);
   *request.mutable_blob() = cargo.blobs.front();
   request.mutable_more()->Add(cargo.blobs.begin() + 1, cargo.blobs.end());
   for (const WorkerId source : sources) {
-    if (roster.IsLive(source)) *request.add_sources() = roster.Find(source)->peer();
+    if (!is_away(source)) *request.add_sources() = roster.Find(source)->peer();
   }
   const Member* const destination = request.sources().empty() ? nullptr : choose();
   if (destination == nullptr) co_return false;
@@ -244,7 +254,7 @@ Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency 
   const Instant slow_until = receiving_[destination->id()].slow_until;
   co_await in.Enter(urgency);
   if (patience > 0 && receiving_[destination->id()].slow_until != slow_until) co_return false;
-  if (!destination->live || !HasRoom(*destination, cargo, urgency)) co_return false;
+  if (!fleet_.IsAtHand(*destination) || !HasRoom(*destination, cargo, urgency)) co_return false;
   if (batch != nullptr && batch->called_off()) co_return false;
 
   Task<> watch = patience == 0 || urgency == Urgency::kCommit
@@ -260,7 +270,9 @@ Task<bool> Copier::Carry(Cargo cargo, const pb::CopyBlob& request, const Member&
   if (batch != nullptr) ++batch->under_way_;
   const Instant began = fleet_.host.Now();
   const Result<> copied = co_await Try(
-      Race(fleet_.host, Order(fleet_.rpc, destination.peer(), request), std::move(watch)));
+      Race(fleet_.host,
+           Order(fleet_.rpc, destination.peer(), request, kDefaultPatience + TimeForStalls(fleet_)),
+           std::move(watch)));
   if (batch != nullptr) --batch->under_way_;
   if (copied.Is(ErrorKind::kExhausted)) roster.disks().NoteFull(destination.id());
   if (copied.Is(ErrorKind::kUnavailable)) roster.Doubt(destination.id());

@@ -141,7 +141,7 @@ class Copier {
                        CopyBatch& batch);
 
   Fleet fleet_;
-  Takers takers_{fleet_.roster};
+  Takers takers_{fleet_.roster, fleet_.is_for_job};
   Semaphore pacing_{1};
   size_t steps_ = 0;
   Gate beside_jobs_;

@@ -22,11 +22,11 @@ class Placement {
       : fleet_(fleet), blob_(&blob), pieces_(pieces), sends_(fleet.host) {}
 
   Task<> Reach(uint32_t copies, uint32_t at_least) {
-    if (fleet_.roster.CopiesWritable(copies) < copies) co_await fleet_.roster.Settled();
+    if (fleet_.CopiesWritable(copies) < copies) co_await fleet_.roster.Settled();
     const Duration rival_delay = 500ms + (1s * blob_->size() / kMiB);
     Instant rival_at = fleet_.host.Now() + rival_delay;
     for (size_t rivals = 0;;) {
-      const size_t wanted = std::max(fleet_.roster.CopiesWritable(copies), at_least);
+      const size_t wanted = std::max(fleet_.CopiesWritable(copies), at_least);
       if (std::cmp_greater_equal(blob_->holders_size(), wanted)) co_return;
       if (fleet_.host.Now() >= rival_at) {
         for (const WorkerId worker : sending_) fleet_.roster.Doubt(worker);
@@ -53,7 +53,7 @@ class Placement {
     const auto bid = [&](const Member& worker) -> std::optional<Bid> {
       if (tried_.contains(worker.id())) return std::nullopt;
       if (!roster.disks().HasRoom(worker.id(), blob_->size(), DiskUse::kWork)) return std::nullopt;
-      return Bid{.is_late = worker.late != Late::kNothing};
+      return Bid{.is_late = worker.late != Late::kNothing || !worker.live};
     };
     const Member* member =
         takers_.Place({.holders = holders, .chance = fleet_.host.Random(), .compared = 1}, bid);
@@ -104,7 +104,7 @@ class Placement {
   Fleet fleet_;
   pb::Blob* blob_;
   std::span<const std::string_view> pieces_;
-  Takers takers_{fleet_.roster};
+  Takers takers_{fleet_.roster, fleet_.is_for_job};
   std::set<WorkerId> tried_;
   std::set<WorkerId> sending_;
   std::optional<Error> failure_;

@@ -37,6 +37,14 @@ struct Fleet {
   [[nodiscard]] const Condition& ViewOf(const Member& worker) const {
     return is_for_job ? worker.for_jobs : worker;
   }
+  [[nodiscard]] bool IsAtHand(const Member& worker) const {
+    return worker.live || ViewOf(worker).stalls;
+  }
+  [[nodiscard]] uint32_t CopiesWritable(uint32_t wanted) const {
+    return is_for_job ? roster.HeadcountForJobs().CopiesWritable(wanted)
+                      : roster.CopiesWritable(wanted);
+  }
+  [[nodiscard]] Fleet ForJob() const { return {host, rpc, roster, scheduler, true}; }
 };
 
 // Stores a serialized message too large for the metadata store, such as a pb::Dataset or a

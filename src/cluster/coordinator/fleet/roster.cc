@@ -383,6 +383,26 @@ const Headcount& Roster::headcount() const {
 
 std::vector<const Member*> Roster::Usable() const { return headcount().workers; }
 
+std::vector<const Member*> Roster::UsableOrStalling() const {
+  std::vector<const Member*> workers = Usable();
+  if (slack_for_jobs() == 0s) return workers;
+  for (const auto& [id, member] : members_) {
+    if (member.for_jobs.stalls && !member.drains() && !member.replaced) workers.push_back(&member);
+  }
+  return workers;
+}
+
+Headcount Roster::HeadcountForJobs() const {
+  Headcount count = headcount();
+  if (slack_for_jobs() == 0s) return count;
+  std::set<std::string_view> writable;
+  for (const Member* const worker : UsableOrStalling()) {
+    if (!worker->disk_fails()) writable.insert(worker->machine());
+  }
+  count.writable = writable.size();
+  return count;
+}
+
 std::vector<const Member*> Roster::Unstuck() const {
   std::vector<const Member*> workers = Usable();
   std::erase_if(workers, [](const Member* one) { return one->stuck(); });

@@ -112,6 +112,10 @@ class Roster {
     return headcount().CopiesWritable(wanted);
   }
 
+  // For a job, which also writes to those that only stall.
+  [[nodiscard]] std::vector<const Member*> UsableOrStalling() const;
+  [[nodiscard]] Headcount HeadcountForJobs() const;
+
   // What to wait for if so many copies cannot be written just now, in words. Otherwise empty.
   [[nodiscard]] std::string WaitFor(uint32_t copies) const;
 

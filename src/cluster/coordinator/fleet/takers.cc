@@ -5,8 +5,9 @@
 namespace eshuf {
 
 const Topology& Takers::topology() {
-  if (std::exchange(generation_, roster_->generation()) == roster_->generation()) return topology_;
-  workers_ = roster_->Usable();
+  const uint64_t generation = for_job_ ? roster_->usable_generation() : roster_->generation();
+  if (std::exchange(generation_, generation) == generation) return topology_;
+  workers_ = for_job_ ? roster_->UsableOrStalling() : roster_->Usable();
   std::erase_if(workers_, [](const Member* worker) { return worker->disk_fails(); });
   std::vector<Location> locations;
   locations.reserve(workers_.size());

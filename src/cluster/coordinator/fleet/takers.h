@@ -27,12 +27,13 @@ std::vector<Location> LocationsOf(const Roster& roster, const auto& workers) {
   return locations;
 }
 
-// They are live and not draining, and their disks can be written.
+// They are live and not draining, and their disks can be written. For a job they may also stall.
 class Takers {
  public:
   using BidOf = std::function<std::optional<Bid>(const Member&)>;
 
-  explicit Takers(const Roster& roster) : roster_(&roster) {}
+  explicit Takers(const Roster& roster, bool for_job = false)
+      : roster_(&roster), for_job_(for_job) {}
 
   // Null if there is no place for it.
   const Member* Place(const CopyWanted& wanted, const BidOf& bid);
@@ -42,6 +43,7 @@ class Takers {
 
  private:
   const Roster* roster_;
+  bool for_job_;
   std::optional<uint64_t> generation_;
   std::vector<const Member*> workers_;
   Topology topology_;

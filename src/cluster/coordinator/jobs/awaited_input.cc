@@ -29,7 +29,7 @@ struct Absence {
 Task<std::optional<Absence>> FindAbsence(Fleet fleet, std::vector<pb::Blob> blobs) {
   BlobList list;
   for (const pb::Blob& blob : blobs) list.Append(BlobList(blob));
-  const Survey survey = co_await Survey::Take(fleet, std::move(list));
+  const Survey survey = co_await Survey::Take(fleet.ForJob(), std::move(list));
   const Absentees absentees(fleet.roster);
   const auto is_mute = [&](WorkerId id) {
     return fleet.roster.IsLive(id) && fleet.roster.Find(id)->reach == Reach::kMute;

@@ -43,8 +43,7 @@ Task<> WeighCache(CoordinatorContext& coordinator, const StoredDataset& cache, S
 // the blobs that it lists must be whole with those.
 Task<> WeighOne(CoordinatorContext& coordinator, const StoredDataset& dataset, Standing& all) {
   if (dataset->contents().cached()) co_return co_await WeighCache(coordinator, dataset, all);
-  Fleet fleet = coordinator.fleet;
-  fleet.is_for_job = true;
+  const Fleet fleet = coordinator.fleet.ForJob();
   const pb::Blob& document = dataset->contents().document();
   const BlobList listed(co_await OrUnavailable(coordinator.documents.Dataset(document)));
   BlobList blobs = listed;
@@ -110,8 +109,9 @@ CopyGoal GoalFor(const CoordinatorContext& coordinator, const pb::JobRecord& job
   const Roster& roster = coordinator.fleet.roster;
   uint32_t copies = standing.unsure ? roster.CopiesOwed(CopiesKept(coordinator, job, standing)) : 1;
   if (!standing.lacking.empty()) {
-    copies = std::max(
-        copies, standing.whole_with_silent ? roster.CopiesWritable(standing.owed) : standing.owed);
+    copies = std::max(copies, standing.whole_with_silent
+                                  ? coordinator.fleet.ForJob().CopiesWritable(standing.owed)
+                                  : standing.owed);
   }
   return {.needed = copies, .wanted = copies};
 }

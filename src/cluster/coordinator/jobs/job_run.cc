@@ -75,7 +75,7 @@ Task<pb::Blob> SaveEpoch(CoordinatorContext& coordinator, JobId job, const Packe
                          uint32_t at_least) {
   const uint32_t copies = coordinator.options.DocumentCopies();
   Result<pb::Blob> saved =
-      co_await Try(SaveDocument(coordinator.fleet, job, epoch.bytes(), copies, at_least));
+      co_await Try(SaveDocument(coordinator.fleet.ForJob(), job, epoch.bytes(), copies, at_least));
   if (saved.ok()) co_return saved.value();
   const bool for_room =
       LacksRoomForCopies(coordinator.fleet.roster, copies, epoch.bytes().size(), DiskUse::kWork);
@@ -229,8 +229,10 @@ class JobDriver {
       const uint64_t generation = roster.generation();
       const CopyGoal goal = co_await CopiesBeforeCommit(*coordinator_, job_, inputs, segments);
       judged_ = {.copies = goal.needed, .generation = generation};
-      const uint32_t of_document = roster.CopiesWritable(coordinator_->options.DocumentCopies());
-      progress_->waiting_for = roster.WaitFor(std::max(goal.needed, of_document));
+      const Headcount count = roster.HeadcountForJobs();
+      const uint32_t machines =
+          std::max(goal.needed, count.CopiesWritable(coordinator_->options.DocumentCopies()));
+      progress_->waiting_for = count.writable < machines ? roster.WaitFor(machines) : "";
       if (progress_->waiting_for.empty()) co_return goal;
       co_await host_->Sleep(kTaskPauseMax);
       lacked_machines_at_ = host_->Now();
@@ -240,7 +242,7 @@ class JobDriver {
   // The segments' copies were made as `met` asked. If those no longer do, this throws kConflict,
   // and the next driver adds to them.
   Task<pb::Blob> Save(std::shared_ptr<const PackedEpoch> epoch, Judgement met) {
-    const Fleet& fleet = coordinator_->fleet;
+    const Fleet fleet = coordinator_->fleet.ForJob();
     if (fleet.roster.generation() != judged_.generation) co_await JudgeCopies({}, epoch->size());
     const pb::Blob document =
         co_await SaveEpoch(*coordinator_, JobId(job_.id()), *epoch, judged_.copies);

@@ -117,7 +117,7 @@ class BlobService {
     for (int index = 0; index <= request.more_size(); ++index) {
       const pb::Blob& blob = index == 0 ? request.blob() : request.more(index - 1);
       co_await moved(0);
-      co_await FetchBlob(*worker_, blob, sources, moved);
+      co_await FetchBlob(*worker_, blob, sources, moved, 1ms * request.slack_ms());
       co_await Evict(blob);
     }
     co_await caller.channel.Send(pb::Empty());
@@ -217,9 +217,10 @@ Task<> ReceiveBlob(WorkerContext& worker, const pb::Blob& blob, Channel& channel
 }
 
 Task<> FetchBlob(WorkerContext& worker, const pb::Blob& blob, std::vector<pb::Peer> sources,
-                 Progress moved) {
+                 Progress moved, Duration slack) {
   if ((co_await Try(worker.host.Offload([&] { worker.blobs.Confirm(blob); }))).ok()) co_return;
-  RemoteBlobStream stream(worker.rpc, blob, std::move(sources), 0, blob.size(), kFrameHoldPatience);
+  RemoteBlobStream stream(worker.rpc, blob, std::move(sources), 0, blob.size(), kFrameHoldPatience,
+                          slack);
   // Segments are copied only a few at a time, and a woven one is dear to open.
   const bool is_block = blob.name().starts_with(kBlockNamePrefix);
   const Counted fetch(worker.counters.fetches, is_block ? 1 : 0);

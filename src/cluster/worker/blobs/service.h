@@ -19,7 +19,7 @@ Task<> ReceiveBlob(WorkerContext& worker, const pb::Blob& blob, Channel& channel
 
 // Fetches the blob unless a good copy is here. `moved` hears how many bytes have come so far.
 Task<> FetchBlob(WorkerContext& worker, const pb::Blob& blob, std::vector<pb::Peer> sources,
-                 std::function<Task<>(uint64_t)> moved);
+                 std::function<Task<>(uint64_t)> moved, Duration slack = {});
 
 // The same, with signs of life for a caller that waits.
 Task<> FetchBlob(WorkerContext& worker, const pb::Blob& blob, std::vector<pb::Peer> sources,
