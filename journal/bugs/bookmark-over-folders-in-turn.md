@@ -18,9 +18,13 @@ run has made over each folder, and at a resume those are empty. Any other loop o
 | Every pass below the saved one is empty, over any folder | A run that numbers its passes with `enumerate` [loses its epoch](lower-pass-number-skips-an-epoch.md). |
 | **Only passes that were made are empty** | Chosen. |
 
-Without numbers, `epoch` is the folder's number, also in a later round. To refuse that would stop a run that goes round `folders[bookmark.epoch:]` until it has made its steps.
+A bookmark of 0.4.0 has no such list. Once a run has gone on at its pass, all lower numbers count as made, over any folder.
 
-**Test.** The plans "in turn" of `test_a_bookmark_resumes_whether_a_run_counts_folders_or_passes`, and the two tests after it.
+**Without rising numbers.** At first `epoch` stayed the folder's number, also in a later round. An independent tester (a model) ran `range(bookmark.epoch, 6)` over two folders in turn, and resumed with 23 steps for 3.
+So `epoch` now refuses a loaded state of a folder that had come before. The save is not refused, since a run with a count of its own resumes exactly. A run that goes round `folders[bookmark.epoch:]` until it has made its steps
+was sound, and now needs numbers. Several unnumbered passes in a row over one folder still give its number, which a run over folders needs.
+
+**Test.** The plans "in turn" of `test_a_bookmark_resumes_whether_a_run_counts_folders_or_passes`, and the three tests after it.
 
 **Cost.** A state grows by about 30 bytes for each folder with numbered passes. A run that counts passes by `bookmark.epoch`, over folders with lower numbers, opens those again and makes
 empty loops. `bookmark.pass_number` spares it that.

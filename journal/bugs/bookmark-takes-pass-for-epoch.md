@@ -22,14 +22,13 @@ The epoch's number cannot be had from such a bookmark: it has only hashes, which
 |---|---|
 | `bookmark.epoch` raises | It refuses the common run, whose passes have their epochs' numbers, and whose bookmark has the same keys. |
 | It gives 0, and the epochs before the saved one are empty | The common run would shuffle all its old epochs again, and need folders that are gone. |
-| It gives the pass, and what follows is checked | Chosen at first. |
+| **It gives the pass, and what follows is checked** | Chosen. |
 
-Another epoch's loader was always refused, and the error now says what to do. `Client.epochs` refused an empty range while such a bookmark waited. Once the
+Another epoch's loader was always refused, and the error now says what to do. `Client.epochs` refuses an empty range while such a bookmark waits. Once the
 right epoch is given by hand, its earlier passes are empty.
 
 A run over folders whose range is empty calls nothing more, like a program that loads a checkpoint only to evaluate it. There is no call to raise from,
-so the bookmark logged an error as it ended, and the exit status stayed 0.
+so the bookmark logs an error as it ends. The exit status stays 0. `test_a_bookmark_of_0_4_0_with_a_numbered_pass_names_its_epoch` is still expected to fail.
 
-That was still a run that trains on nothing and succeeds, and it took a table of the process, a finalizer and a check in `Client.epochs`. So `bookmark.epoch` now raises after all, unless the pass is 0 or
-the bookmark already follows the saved epoch's loader. The common run pays for that: it has to read `bookmark.pass_number` instead, as the error says, and then resumes exactly. The loop in the manual of
-0.4.0 numbers no passes, and is not touched. The tests are those with `bookmark_of_0_4_0` in their names.
+The first option was tried once more, since it closes that case and needs no table of the process. It was taken back at a review: released checkpoints of the common run must resume without a changed program.
+Both runs have equal states, and have made equal calls, when they read `bookmark.epoch`, and the idle one makes no other. So no fix is possible.

@@ -2,12 +2,14 @@
 
 import contextlib
 import json
+import logging
 import weakref
 from collections.abc import Mapping
 from dataclasses import replace
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from eshuf.match import Match
+from eshuf.passes import LACKS_EPOCH, lacking_epoch
 from eshuf.place import Place
 from eshuf.position import Position
 
@@ -16,16 +18,18 @@ if TYPE_CHECKING:
 
 Loader = TypeVar("Loader", bound="EpochLoader")
 
-_LACKS_EPOCH = (
-    "eshuf 0.4.0 saved this Bookmark with the number of its pass in the place of its epoch's: if "
-    "the run counts by the numbers that it gives set_epoch, begin at bookmark.pass_number, and "
-    "otherwise begin this resume by hand at the epoch that has that pass"
+_NOT_RESUMED = f"no loop has gone on from the loaded state. {LACKS_EPOCH}"
+_CAME_BACK = (
+    "the saved run had come back to epoch {} without a higher number of the pass, so that does not "
+    "say how far it was: begin this resume by hand. From then on, call set_epoch with a rising "
+    "number before each pass, and begin at bookmark.pass_number"
 )
 _OTHER_EPOCH = (
     "the Bookmark has loaded a state that is not of this loader's epoch: begin at bookmark.epoch, "
     "have it follow that epoch's loader, and give set_epoch the same numbers in every run"
 )
 _KEY_LENGTH = 16  # Of an order's hash.
+_ANY = "any"  # The key for the epochs that 0.4.0 did not list.
 
 
 def _key(place: Place) -> str:
@@ -44,7 +48,8 @@ class Bookmark:
         self._loader: EpochLoader | None = None
         self._saved: dict[str, Any] | None = None  # Loaded, and no loop has gone on from it yet.
         self._is_in_series = False  # The loader's epoch was, when it was followed.
-        # Outside a series, the first and last pass over each epoch that the run has left.
+        # Outside a series, the first and last pass over each epoch that the run has left, if they
+        # have numbers.
         self._made: dict[str, list[int]] = {}
         self._loops = 0  # Those of the loader when it was given that.
         self._left = weakref.WeakKeyDictionary[Position, object]()  # Where earlier loaders were.
@@ -55,17 +60,21 @@ class Bookmark:
         passes instead, so it is the pass's number if that is lower. Passes that the run has made
         are then empty, so nothing is lost or repeated whichever it counts."""
         state, place = self._state(), self._place()
-        if not state.get("pass"):  # Only 0.4.0 had that key.
-            return int(state["epoch"])
-        if self._loader is None or not (batches := self._loader.dataset.batches).has(place):
-            raise RuntimeError(_LACKS_EPOCH)
-        return self._number_of(batches.named(place))
+        if self._waiting() and _key(place) in self._made and not self._has_risen(place):
+            raise RuntimeError(_CAME_BACK.format(place.epoch))
+        if state.get("pass") and self not in lacking_epoch:  # Only 0.4.0 had that key.
+            lacking_epoch.add(self)
+            self._report = weakref.finalize(self, logging.getLogger("eshuf").error, _NOT_RESUMED)
+        return int(state["epoch"])
 
-    def _number_of(self, place: Place) -> int:
-        number, own = place.epoch or 0, place.pass_number
-        if own is None or self._is_in_series or any(own <= x for _, x in self._made.values()):
-            return number
-        return min(number, own)
+    def _end_doubt(self) -> None:
+        if self in lacking_epoch:
+            lacking_epoch.remove(self)
+            self._report.detach()
+
+    def _has_risen(self, place: Place) -> bool:
+        own = place.pass_number
+        return own is not None and all(own > x for each in self._made.values() for x in each)
 
     @property
     def pass_number(self) -> int:
@@ -90,8 +99,10 @@ class Bookmark:
         elif last is not None and last is not loader:
             if position.batches.has(place := last._position.place()):
                 position.go_on_after(last._position)
-            elif place.pass_number is not None and not self._is_in_series:
-                self._made[_key(place)] = [self._first_pass(place), place.pass_number]
+            elif last._position.loops and not self._is_in_series:
+                own = place.pass_number
+                self._made[_key(place)] = [] if own is None else [self._first_pass(place), own]
+        self._end_doubt()
         if last is not None:
             self._left[last._position] = _progress(last._position)
         self._left.pop(position, None)
@@ -102,6 +113,8 @@ class Bookmark:
 
     def _first_pass(self, place: Place) -> int:
         """Of all that the run has made over this epoch, to which it may have come back."""
+        if _ANY in self._made:
+            return 0
         return min([place.first_pass or 0, *self._made.get(_key(place), [])])
 
     def state_dict(self) -> dict[str, str]:
@@ -118,6 +131,7 @@ class Bookmark:
     def load_state_dict(self, state: Mapping[str, str]) -> None:
         self._saved = saved = json.loads(state["bookmark"])
         self._made = dict(saved.get("made", {}))
+        self._end_doubt()
         if self._loader is not None:
             position = self._loader._position
             position.end_loops()
@@ -129,8 +143,9 @@ class Bookmark:
     def _load(self, saved: dict[str, Any], loader: "EpochLoader") -> None:
         position = loader._position
         own = position.batches.named(Place())
-        if _key(own) in self._made and not position.batches.has(Place.read(saved)):
-            first, last = self._made[_key(own)]
+        made = self._made.get(_key(own)) or self._made.get(_ANY)
+        if made and not position.batches.has(Place.read(saved)):
+            first, last = made
             position.load(replace(own, first_pass=first, pass_number=last + 1))
             position.refusal = _OTHER_EPOCH  # Of any pass but those, which are empty.
             return
@@ -140,7 +155,7 @@ class Bookmark:
             loader.load_state_dict(saved | {"first_pass": 0} if is_apart else saved)
         except ValueError as error:
             if "pass" in saved:
-                error.add_note(_LACKS_EPOCH)
+                error.add_note(LACKS_EPOCH)
             raise
 
     def _give(self, saved: dict[str, Any], loader: "EpochLoader") -> None:
@@ -152,7 +167,10 @@ class Bookmark:
             self._saved = None
 
     def _waiting(self) -> dict[str, Any] | None:
-        if self._loader is not None and self._loader._position.loops != self._loops:
+        if self._saved and self._loader is not None and self._loader._position.loops != self._loops:
+            old, own = self._saved.get("pass", 0), self._loader._position.place().pass_number
+            if 0 < old <= (own or 0) and not self._is_in_series:
+                self._made[_ANY] = [0, old - 1]
             self._saved = None
         return self._saved
 
@@ -162,8 +180,9 @@ class Bookmark:
         if self._loader is None:
             return {"epoch": 0}
         place = self._loader._position.place()
-        number = self._number_of(place)
-        if place.pass_number is not None and not self._is_in_series:
+        number, own = place.epoch or 0, place.pass_number
+        if own is not None and not self._is_in_series:
+            number = min(number, own) if self._has_risen(place) else number
             place = replace(place, first_pass=min(number, self._first_pass(place)))
         return {**place.saved(), "epoch": number, "made": self._made}
 

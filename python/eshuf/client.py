@@ -17,7 +17,7 @@ from eshuf.cluster_epoch import ClusterEpoch, Reshuffle, Summary
 from eshuf.epoch import Epoch, Origin, holds_parquet, holds_tokens
 from eshuf.errors import EshufError, NotFoundError, QuotaError, RefusedError
 from eshuf.match import Fields, Match, find_match, has_pattern, pinned, require_same_records
-from eshuf.passes import Habits
+from eshuf.passes import LACKS_EPOCH, Habits, lacking_epoch
 from eshuf.phases import Mixtures, PhasedSeries
 from eshuf.prefetch import start
 from eshuf.series import Series
@@ -217,6 +217,8 @@ class Client:
         fields = as_json({"datasets": datasets, "seed": seed_text(seed), **options})
         upcoming = (whole_number(x, "an epoch's number") for x in in_order(numbers, "numbers"))
         if (number := next(upcoming, None)) is None:
+            if lacking_epoch:
+                raise ValueError(f"there is no epoch to resume in. {LACKS_EPOCH}")
             return
         if mixture is None:
             series = Series(self._api, self._post_job, fields, match)

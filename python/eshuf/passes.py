@@ -1,8 +1,17 @@
 """What a run has shown of its passes, beyond what any one of its loaders knows."""
 
+import weakref
 from dataclasses import dataclass, field
 
 from eshuf.place import Place
+
+LACKS_EPOCH = (
+    "eshuf 0.4.0 saved this Bookmark with the number of its pass in the place of its epoch's: for "
+    "this resume, begin the range of epochs by hand at the one that the run was in"
+)
+
+# Bookmarks that have given such a number, and have not been given that epoch's loader since.
+lacking_epoch = weakref.WeakSet[object]()
 
 
 @dataclass

@@ -1,6 +1,7 @@
 """Open bugs of the loaders for PyTorch."""
 
 import contextlib
+import json
 from itertools import islice
 
 import pytest
@@ -41,6 +42,16 @@ def dataset(eshuf, tmp_path):
     source = write_records(tmp_path / "in.txt", [b"%d\n" % number for number in range(10)])
     eshuf.run("shuffle", source, "-o", tmp_path / "epoch", "--seed=1")
     return EpochDataset(open_folder(tmp_path / "epoch"), 1, tail="drop")
+
+
+@open_bug("that release saved the number of the pass in the place of the epoch's")
+def test_a_bookmark_of_0_4_0_with_a_numbered_pass_names_its_epoch(dataset):
+    from eshuf.torch import Bookmark
+
+    old = {"manifest": dataset.batches.epoch.digest, "consumed": 3, "pass": 1, "epoch": 1}
+    (bookmark := Bookmark()).load_state_dict({"bookmark": json.dumps(old)})
+    with the_bug():
+        assert bookmark.epoch == 0
 
 
 @open_bug("it makes the calls of a run that takes the empty rest of its pass, and begins the next")

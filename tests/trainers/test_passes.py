@@ -1,5 +1,6 @@
 """Runs that make several passes over an epoch resume exactly, or are refused."""
 
+import contextlib
 import itertools
 import json
 
@@ -153,10 +154,10 @@ PLANS = {
 }
 
 
-def bookmarked_steps(folders, plan, saved=None, first="epoch", keeps_loaders=False):
+def bookmarked_steps(folders, plan, saved=None, keeps_loaders=False):
     bookmark, steps = loaded(saved), []
     kept = [loader_of(open_folder(folder)) for folder in folders]
-    for folder, number in PLANS[plan](getattr(bookmark, first)):
+    for folder, number in PLANS[plan](bookmark.epoch):
         loader = kept[folder] if keeps_loaders else loader_of(open_folder(folders[folder]))
         bookmark.follow(loader).set_epoch(number)
         steps += [(batch.tolist(), bookmark.state_dict()) for batch in loader]
@@ -188,6 +189,23 @@ def test_a_bookmark_resumes_over_folders_that_all_have_one_number(eshuf, tmp_pat
     check_every_resume(folders, plan, bookmarked_steps(folders, plan))
 
 
+@pytest.mark.parametrize("numbers", [[None], [0, 1]], ids=["no numbers", "counted in each"])
+def test_a_bookmark_gives_no_epoch_that_has_come_twice_under_one_number(epochs, numbers):
+    def steps(bookmark, first):
+        for turn, number in itertools.product(range(first, 4), numbers):
+            loader = bookmark.follow(loader_of(epochs[turn % 2]))
+            if number is not None:
+                loader.set_epoch(number)
+            yield from [(turn, bookmark.state_dict()) for _ in loader]
+
+    whole = [*steps(Bookmark(), 0)]
+    for done, (turn, saved) in enumerate(whole, 1):
+        bookmark = loaded(saved)
+        with pytest.raises(RuntimeError, match="by hand") if turn > 1 else contextlib.nullcontext():
+            assert bookmark.epoch == turn
+        assert len([*steps(bookmark, turn)]) == len(whole) - done
+
+
 def test_a_new_pass_over_an_earlier_folder_is_refused_before_the_saved_one(folders, epochs):
     bookmark = loaded(bookmarked_steps(folders, "in turn")[3][1])
     (loader := bookmark.follow(loader_of(epochs[0]))).set_epoch(2)
@@ -205,29 +223,30 @@ def test_a_new_pass_over_an_earlier_folder_is_refused_before_the_saved_one(folde
 )
 def test_a_run_resumes_twice_after_a_bookmark_of_0_4_0(folders, epochs, plan, number):
     saved = bookmark_of_0_4_0(epochs[PLANS[plan](0)[number][0]], number)
-    steps = bookmarked_steps(folders, plan, saved, "pass_number" if number else "epoch")
-    whole = bookmarked_steps(folders, plan)
+    steps, whole = bookmarked_steps(folders, plan, saved), bookmarked_steps(folders, plan)
     assert [x for x, _ in steps] == [x for x, _ in whole[3 * number + 1 :]]
-    has_lost_folders = number > 0 and not plan.startswith("passes over folder")
-    check_every_resume(folders, plan, steps, first="pass_number" if has_lost_folders else "epoch")
+    check_every_resume(folders, plan, steps)
 
 
 def test_a_bookmark_of_0_4_0_that_lacks_its_epoch_is_refused_until_that_is_given(series):
     bookmark = loaded(bookmark_of_0_4_0(next(series(1)), 3))
-    with pytest.raises(RuntimeError, match="by hand"):
-        range(bookmark.epoch, 3)
     with pytest.raises(ValueError, match="by hand"):
-        bookmark.follow(loader_of(next(series(bookmark.pass_number))))
+        next(series(*range(bookmark.epoch, 3)), None)
+    with pytest.raises(ValueError, match="by hand"):
+        bookmark.follow(loader_of(next(series(bookmark.epoch))))
     for epoch in series(1):
         loader = bookmark.follow(loader_of(epoch))
         assert [loader.set_epoch(number) or len([*loader]) for number in (2, 3)] == [0, 2]
     assert (bookmark.epoch, [*series()]) == (1, [])
 
 
-def test_a_bookmark_of_0_4_0_has_its_epoch_once_it_follows_that_loader(epochs):
-    loader = (bookmark := Bookmark()).follow(loader_of(epochs[1]))
-    bookmark.load_state_dict(bookmark_of_0_4_0(epochs[1], 2))
-    assert [loader.set_epoch(n) or len([*loader]) for n in range(bookmark.epoch, 4)] == [0, 2, 3]
+@pytest.mark.parametrize("number", [1, 3])
+def test_a_run_over_folders_that_such_a_bookmark_leaves_idle_says_so(epochs, caplog, number):
+    bookmark = loaded(bookmark_of_0_4_0(epochs[1], number))
+    for epoch in epochs[bookmark.epoch :]:
+        list(bookmark.follow(loader_of(epoch)))
+    del bookmark
+    assert ("no loop has gone on" in caplog.text) == (number == 3)
 
 
 def test_phases_remove_their_epochs_from_before_a_takedown(series, cluster, name):
