@@ -1,7 +1,7 @@
-"""A job waits for holders that reboot during their drain, also under a new coordinator."""
+"""Jobs and readers wait for holders that reboot."""
 
 import reference
-from harness import logged, wait_until
+from harness import logged, wait_until, write_records
 
 
 def test_a_new_coordinator_waits_for_holders_that_are_being_drained(start_cluster):
@@ -27,3 +27,22 @@ def test_a_new_coordinator_waits_for_holders_that_are_being_drained(start_cluste
     cluster.up()
     cluster.run("wait", job)
     assert cluster.run("cat", job) == b"".join(reference.shuffle(records, 2))
+
+
+def test_a_reader_waits_for_the_holders_of_an_epoch_that_cannot_be_rebuilt(start_cluster, tmp_path):
+    cluster, records = start_cluster(workers=5, coordinators=1), [b"a\n", b"b\n"]
+    cluster.run("dataset", "add", "data", write_records(tmp_path / "a.txt", records), "--cache")
+    cluster.run("wait", job := cluster.shuffle("data", "--seed=1"), "--all-copies")
+    (tmp_path / "a.txt").unlink()
+    for block in cluster.folder.glob("worker-*/blobs/*/block-0*"):
+        block.unlink()
+    for worker in cluster.workers:
+        if any(worker.dir.glob(f"blobs/{job}/s-*")):
+            worker.kill()
+    with cluster.start("cat", job) as reader:
+        wait_until(
+            lambda: logged(cluster.folder, "rebuild_failed") >= 3 or reader.poll(), "rebuilds fail"
+        )
+        cluster.up()
+        read, errors = reader.communicate()
+    assert read == b"".join(reference.shuffle(records, 1)), errors

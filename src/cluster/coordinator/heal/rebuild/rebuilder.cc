@@ -49,6 +49,15 @@ Task<> UntilSet(Host& host, const bool& flag) {
   while (!flag) co_await host.Sleep(kPause);
 }
 
+// Whether each holder is gone for good, or was fit to answer then and has not changed since.
+bool NoHolderMayReturn(const Roster& roster, const pb::Segment& segment, Instant asked) {
+  return std::ranges::all_of(HoldersOf(segment.blob()), [&](WorkerId id) {
+    const Member* const holder = roster.Find(id);
+    return holder == nullptr || holder->replaced ||
+           (holder->live && holder->late != Late::kSigns && holder->steady_since <= asked);
+  });
+}
+
 }  // namespace
 
 Rebuilder::Rebuilder(CoordinatorContext& coordinator)
@@ -64,7 +73,8 @@ void Rebuilder::Urge(JobId job, const pb::Segment& segment) {
   demand.waited_for = true;
   const auto refusal = refusals_.find(job);
   if (refusal != refusals_.end() && host_->Now() < refusal->second.until &&
-      refusal->second.cells.contains(segment.begin())) {
+      refusal->second.cells.contains(segment.begin()) &&
+      NoHolderMayReturn(coordinator_->fleet.roster, segment, refusal->second.asked)) {
     throw Error(ErrorKind::kConflict, "records of this epoch are lost: {}", refusal->second.cause);
   }
 }
@@ -116,11 +126,13 @@ Rebuilder::Demand& Rebuilder::DemandFor(JobId job) {
 
 Task<> Rebuilder::Serve(JobId job, Demand& demand) {
   do {
+    const Instant asked = host_->Now();
     const Result<> served = co_await Try(RebuildWanted(job, demand));
     if (served.Is(ErrorKind::kNotFound) && demand.rebuilding) {
       std::erase_if(refusals_, [&](const auto& old) { return old.second.until < host_->Now(); });
       refusals_[job] = {.cells = demand.lost,
                         .cause = served.error().what(),
+                        .asked = asked,
                         .until = host_->Now() + kRefusalLasts};
     }
     if (!served.ok()) {

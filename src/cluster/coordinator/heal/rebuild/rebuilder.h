@@ -36,7 +36,8 @@ class Rebuilder {
   Task<bool> AReaderWaits();
 
   // For a reader that has got no copy of the segment, or of the document. Cheap to call often.
-  // Throws kConflict, with the cause, if a rebuild has just found that the segment cannot be made.
+  // Throws kConflict, with the cause, if a rebuild has just found that the segment cannot be made,
+  // and no holder may come back with it.
   void Urge(JobId job, const pb::Segment& segment);
   void UrgeDocument(JobId job);
 
@@ -68,6 +69,7 @@ class Rebuilder {
   struct Refusal {
     std::set<uint32_t> cells;
     std::string cause;
+    Instant asked;  // The holders.
     Instant until;
   };
   struct ReaderPlace {

@@ -1,0 +1,13 @@
+# Readers were told of a loss while the holders only restarted
+
+**Found by** an independent tester (a model).
+
+**How it showed.** The source of an epoch's cache was gone, but the epoch had both copies. When two holders paused, Python's reader got a final 409 after 2.8 s.
+
+**Cause.** A rebuild that cannot be done refused readers, without asking whether the segment's own holders may return.
+
+**Fix.** The refusal needs each holder to be replaced, or to have been live and unchanged since it was asked.
+
+**Test.** `test_a_reader_waits_for_the_holders_of_an_epoch_that_cannot_be_rebuilt`.
+
+**Cost.** If holders are dead for good but not replaced, a reader fails only when its patience ends. It still names the cause.
