@@ -12,7 +12,7 @@ from released import add_team_of_0_2_0, assert_whole
 
 import made_up
 import reference
-from harness import BINARY, ROOT, Eshuf, wait_until, write_records
+from harness import BINARY, ROOT, Eshuf, logged, wait_until, write_records
 from stored_cluster import FIRST_PORT, FOLDER
 
 RELEASE_COMMIT = "b2596e1"
@@ -49,6 +49,25 @@ def upgrade_after(cluster, *writes, without="nothing"):
         etcd_call(cluster.etcd[0], "kv/put", key=key, value=value)
     cluster.down()
     cluster.up()
+
+
+def test_a_coordinator_of_an_earlier_release_is_kept_off_the_board(start_cluster):
+    """Its record has version 1, it reads no other, and the lowest run would be the janitor."""
+    cluster, keys = start_cluster(coordinators=1), b"catalog/board/coordinator/"
+    cluster.run("dataset", "add", "data", "-", input=b"one\n")
+
+    def call(what, **fields):
+        return etcd_call(
+            cluster.etcd[0], what, **{k: b64encode(v).decode() for k, v in fields.items()}
+        )
+
+    first = cluster.shuffle("data", "--seed=1", "--keep-last=1")
+    (own,) = call("kv/range", key=keys, range_end=keys + b"g")["kvs"]
+    assert b64decode(own["value"]).startswith(b"\x08\x02")
+    call("kv/put", key=keys + b"%016d" % 1, value=b"\x08\x01")
+    cluster.shuffle("data", "--seed=1", "--keep-last=1", "--epoch=1")
+    wait_until(lambda: cluster.attempt("status", first).returncode, "the janitor removes it")
+    assert not logged(cluster.folder, "coordinator_gone")
 
 
 COUNT_OF_3, DRAIN = (b"fleet/machines-1", b"3"), (b"catalog/board/draining/worker-2", b"")

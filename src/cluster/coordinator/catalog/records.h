@@ -35,6 +35,9 @@ inline uint32_t VersionFor(const pb::DatasetRecord& dataset) {
   if (dataset.withheld()) return 5;
   return dataset.header_apart() ? 3 : 1;
 }
+// Coordinators up to 0.4.0 wrote version 1. They cannot read a board that has version 2, and so
+// neither take jobs nor remove anything by their old rules.
+inline uint32_t VersionFor(const pb::CoordinatorRecord& one) { return one.version() == 1 ? 1 : 2; }
 uint32_t VersionFor(const auto& /*record*/) { return 1; }
 
 // Few enough changes for one transaction.

@@ -40,7 +40,8 @@ void Board::Show(const MetaListing& listing) {
     if (entry.key.starts_with(keys::kActive)) {
       jobs[JobId(StoredId(entry.key))] = Decode<pb::JobRecord>(entry).record;
     } else if (entry.key.starts_with(keys::kCoordinators)) {
-      coordinators[StoredId(entry.key)] = Decode<pb::CoordinatorRecord>(entry);
+      const auto coordinator = Decode<pb::CoordinatorRecord>(entry);
+      if (coordinator->version() > 1) coordinators[StoredId(entry.key)] = coordinator;
     } else if (entry.key.starts_with(keys::kDraining)) {
       draining.insert(entry.key.substr(keys::kDraining.size()));
     } else if (entry.key.starts_with(keys::kMaintenance)) {

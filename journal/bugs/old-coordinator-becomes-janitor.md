@@ -1,0 +1,18 @@
+# A coordinator of 0.4.0 joined an upgraded cluster, and removed an epoch
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A metadata host was replaced from an old image. In one start of three it became the janitor, and removed a forked epoch by the old rule of `--keep-last`.
+
+**Cause.** [Only used folders](old-release-runs-on-new-folders.md) kept the old release out. Workers refuse it, but the janitor needs only etcd.
+
+**Fix.** A coordinator's record on the board has version 2. An older one then cannot read the board, never finds itself on it, and takes no role. New ones ignore its record.
+That record is on a lease and in no backup, so the stored format is the same.
+
+**What was not chosen.** Lower run ids for new coordinators would leave a gap, since the old one evicts colleagues that it cannot talk to.
+
+**Test.** `test_a_coordinator_of_an_earlier_release_is_kept_off_the_board`, and the tester's own with the real 0.4.0.
+
+**Cost.** In an upgrade of one node at a time, old coordinators start no job once a new one is up.
+
+**Left.** An old coordinator that runs while no new one does cannot be told from a cluster that has gone back.
