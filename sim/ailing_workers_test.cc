@@ -9,16 +9,13 @@
 #include <string>
 
 #include "sim/beds.h"
+#include "sim/departures.h"
 #include "sim/script.h"
 
 namespace eshuf::sim {
 namespace {
 
 using testing::HasSubstr;
-
-void PlaySeeds(const ClusterPlan& plan, const Script& script) {
-  for (const uint64_t seed : {1, 2, 3}) EXPECT_EQ(Play(seed, plan, script).violation, "") << seed;
-}
 
 Task<std::string> Problems(ApiClient& api) {
   co_return (co_await api.Get("/v1/health")).at("problems").dump();

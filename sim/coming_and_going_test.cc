@@ -12,7 +12,6 @@
 #include <utility>
 
 #include "cluster/client/load/upload.h"
-#include "cluster/protocol/notice_timing.h"
 #include "sim/beds.h"
 #include "sim/departures.h"
 #include "sim/operations.h"
@@ -23,10 +22,6 @@ namespace eshuf::sim {
 namespace {
 
 using testing::HasSubstr;
-
-void PlaySeeds(const ClusterPlan& plan, const Script& script) {
-  for (const uint64_t seed : {1, 2, 3}) EXPECT_EQ(Play(seed, plan, script).violation, "") << seed;
-}
 
 Task<> KeepSubmitting(ApiClient& api, int& committed) {
   for (;; co_await api.host().Sleep(1s)) {
@@ -165,7 +160,7 @@ Task<> LeaveBeforeASuccessorIsUp(bool with_a_metadata_host, Cluster& cluster, Ap
   co_await AddDataset(api, "data", 100'000, 10);
   const size_t blocks = PlacesOf(cluster, kBlocks).size();
   TaskGroup nodes(cluster.client);
-  if (with_a_metadata_host) nodes.Spawn(StopMetadataHost(cluster, 0, 5min));
+  if (with_a_metadata_host) nodes.Spawn(StopMetadataHost(cluster, 0, 10s));
   for (size_t machine = 0; machine < cluster.plan.machines; ++machine)
     nodes.Spawn(Leave(cluster, machine, 5min));
   co_await cluster.client.Sleep(4min);
@@ -199,28 +194,6 @@ Task<> LeaveWhileCoordinatorsAreDown(bool power_lost, Cluster& cluster, ApiClien
 TEST(Notice, WaitsForCoordinatorsThatAreStoppedOrSwitchedOff) {
   for (const bool power_lost : {false, true})
     PlaySeeds({.copies = 1}, std::bind_front(LeaveWhileCoordinatorsAreDown, power_lost));
-}
-
-Task<> StopAfterTheCoordinators(Duration maintenance, Duration expected, Cluster& cluster,
-                                ApiClient& api) {
-  co_await AddDataset(api, "data", 100'000, 20);
-  RpcClient rpc(cluster.client, MakeClusterPass(std::string(kSecret)));
-  NoticeGiver notice(rpc, AsLeaving(cluster, cluster.machines[0]));
-  for (const Duration length : {Duration(1h), maintenance}) {
-    co_await Maintain(api, "m0w0", length);
-    co_await WaitAtMost(cluster.client, notice.FollowMaintenance(), kStopSpread);
-  }
-  for (Server& coordinator : cluster.coordinators) coordinator.Halt(false);
-  co_await cluster.client.Sleep(2min);
-  const Instant began = cluster.client.Now();
-  co_await notice.Give(30s);
-  EXPECT_NEAR(Seconds(cluster.client.Now() - began), Seconds(expected), 1);
-}
-
-TEST(Notice, NeedsNoCoordinatorForAsLongAsAMaintenanceLasts) {
-  PlaySeeds({.machines = 3}, std::bind_front(StopAfterTheCoordinators, 3min, 0s));
-  for (const Duration maintenance : {0s, 60s})
-    PlaySeeds({.machines = 3}, std::bind_front(StopAfterTheCoordinators, maintenance, 30s));
 }
 
 Task<> LeaveDuringAPause(bool of_coordinator, Cluster& cluster, ApiClient& api) {
@@ -350,6 +323,29 @@ Task<> LeaveOneAfterAnother(Cluster& cluster, ApiClient& api) {
 TEST(Notice, DrainsHoweverManyHaveLeftBefore) {
   for (const uint32_t coordinators : {1, 3})
     PlaySeeds({.machines = 16, .coordinators = coordinators}, LeaveOneAfterAnother);
+}
+
+// Those that went before have fallen silent, but are not forgotten yet.
+Task<> LeaveInTurns(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 200'000, 40);
+  const size_t blocks = PlacesOf(cluster, kBlocks).size();
+  Dice& dice = cluster.world.dice();
+  for (size_t staying = cluster.plan.machines; staying > 1;) {
+    TaskGroup turn(cluster.client);
+    for (const size_t rest = 1 + dice.Below(staying - 1); staying > rest;)
+      turn.Spawn(LeaveForGood(cluster, --staying));
+    co_await Within(cluster.client, 20s, "the turn", turn.Join());
+    EXPECT_EQ(PlacesOf(cluster, kBlocks).size(), blocks);
+    EXPECT_GE(FewestCopies(cluster), std::min<size_t>(staying, 3));
+    co_await cluster.client.Sleep(dice.Magnitude(1s, 30s));
+  }
+}
+
+TEST(Notice, EndsInTimeWhenAllMachinesButOneLeaveInTurns) {
+  for (uint32_t seed = 1; seed <= 12; ++seed) {
+    const ClusterPlan plan{.machines = 9, .coordinators = 1 + (seed % 3)};
+    EXPECT_EQ(Play(seed, plan, LeaveInTurns).violation, "") << seed;
+  }
 }
 
 // The caches are more than the healer looks at at once.

@@ -12,6 +12,10 @@
 
 namespace eshuf::sim {
 
+void PlaySeeds(const ClusterPlan& plan, const Script& script) {
+  for (const uint64_t seed : {1, 2, 3}) EXPECT_EQ(Play(seed, plan, script).violation, "") << seed;
+}
+
 Server& WorkerOn(Cluster& cluster, size_t machine) {
   return cluster.machines[machine].workers.front();
 }
@@ -65,10 +69,13 @@ Task<> LeaveForGood(Cluster& cluster, size_t machine) {
   Destroy(cluster, machine);
 }
 
+LeavingNode AsLeavingHost(const Cluster& cluster, size_t index) {
+  return {.coordinators = AsLeaving(cluster, cluster.machines.front()).coordinators,
+          .own_coordinator = index};
+}
+
 Task<> StopMetadataHost(Cluster& cluster, size_t index, Duration limit) {
-  const Machine without_workers;
-  LeavingNode node = AsLeaving(cluster, without_workers);
-  node.own_coordinator = node.coordinators[index];
+  LeavingNode node = AsLeavingHost(cluster, index);
   co_await Within(cluster.client, limit, "the stop", GiveNotice(cluster, std::move(node)));
   cluster.coordinators[index].Halt(false);
 }

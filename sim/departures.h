@@ -4,9 +4,12 @@
 #include <cstddef>
 #include <string>
 
+#include "cluster/worker/notice.h"
 #include "sim/script.h"
 
 namespace eshuf::sim {
+
+void PlaySeeds(const ClusterPlan& plan, const Script& script);  // A few.
 
 Server& WorkerOn(Cluster& cluster, size_t machine);
 void Destroy(Cluster& cluster, size_t machine);
@@ -22,6 +25,7 @@ void RestartCoordinators(Cluster& cluster);
 // As `node --drain-on-term` does, but for the stop. It must end by itself within `limit`.
 Task<> Leave(Cluster& cluster, size_t machine, Duration limit);
 
+LeavingNode AsLeavingHost(const Cluster& cluster, size_t index);          // It has no workers.
 Task<> StopMetadataHost(Cluster& cluster, size_t index, Duration limit);  // With the stop.
 Task<> LeaveForGood(Cluster& cluster, size_t machine);
 Task<> Maintain(ApiClient& api, std::string worker, Duration length);

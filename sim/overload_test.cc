@@ -179,15 +179,19 @@ TEST(Overload, AJobCommitsWhileWorkersStallInTurn) {
 }
 
 // To the coordinator, the outages look like stalls of all workers.
-Task<> LeaveBesideADeathAfterOutages(Duration outage, Cluster& cluster, ApiClient& api) {
-  co_await AddDataset(api, "data", 200'000, 16);
-  const Places before = PlacesOf(cluster, kBlocks);
+Task<> SufferTwoOutages(Duration outage, Cluster& cluster) {
   for (int times = 0; times < 2; ++times) {
     for (Server* worker : cluster.Workers()) ++worker->process.pauses;
     co_await cluster.client.Sleep(outage);
     for (Server* worker : cluster.Workers()) --worker->process.pauses;
     co_await cluster.client.Sleep(2s);
   }
+}
+
+Task<> LeaveBesideADeathAfterOutages(Duration outage, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 200'000, 16);
+  const Places before = PlacesOf(cluster, kBlocks);
+  co_await SufferTwoOutages(outage, cluster);
   const std::set<size_t>& holders = before.begin()->second;
   ++WorkerOn(cluster, *holders.begin()).process.pauses;
   cluster.machines[*holders.begin()].present = false;
@@ -195,6 +199,20 @@ Task<> LeaveBesideADeathAfterOutages(Duration outage, Cluster& cluster, ApiClien
   for (const size_t machine : holders | std::views::drop(1))
     co_await BeTakenAway(cluster, machine, 5s);
   EXPECT_EQ(PlacesOf(cluster, kBlocks).size(), before.size());
+}
+
+Task<> LeaveBesideAJobAndADeath(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 30'000'000, 40);
+  co_await SufferTwoOutages(40s, cluster);
+  ++WorkerOn(cluster, 0).process.pauses;
+  const nlohmann::json request{{"datasets", {"data"}}, {"seed", "1"}};
+  co_await api.Post("/v1/jobs", request);
+  co_await cluster.client.Sleep(3s);
+  co_await Leave(cluster, 1, 30s);
+}
+
+TEST(Overload, NoNoticeWaitsForAJobThatWaitsForADeadWorker) {
+  EXPECT_EQ(Play(1, {.machines = 7, .coordinators = 1}, LeaveBesideAJobAndADeath).violation, "");
 }
 
 TEST(Overload, NoNoticeWaitsForADeadWorkerThatSeemsToStall) {

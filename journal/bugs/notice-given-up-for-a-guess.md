@@ -19,7 +19,7 @@ machines or all its copies, and leaving ones took none. Now they make up the hal
 `Notice.NeedsNoCoordinatorForAsLongAsAMaintenanceLasts`. `Notice.WaitsForNothingWhenTheWholeClusterStops` demanded the bug, since it never told the
 coordinators. It now stops them too, within the same 3 s.
 
-**Cost.** A node with data that is stopped after the metadata hosts, or with hosts that lack `--drain-on-term`, waits for its whole notice, which is 14 minutes with the shipped unit. A metadata host that is stopped
+**Cost,** until [the rule was replaced](whole-cluster-stops-slowly.md). A node with data that is stopped after the metadata hosts, or with hosts that lack `--drain-on-term`, waits for its whole notice, which is 14 minutes with the shipped unit. A metadata host that is stopped
 alone takes 5 s. Each node asks a coordinator about maintenance every 2 s. If all workers and most metadata hosts are taken away at once, that
 cannot be told from the documented way to stop a cluster.
 

@@ -3,13 +3,13 @@
 **Found by** an independent tester (a model).
 
 **How it showed.** An older backup was restored, and the holders of newer data were off. `drain --wait` said that they held nothing that is needed.
-And after the restore of a backup without datasets, every drain waited for "a restore", while `orphans --remove` refused to act.
+And after the restore of a backup without datasets, every drain waited for "a restore", while `orphans --remove` refused to act. Another tester (a model) found the same after `restore --afresh`.
 
 **Cause.** Only orphans that a live worker shows made such a drain wait, and nothing remembered what a silent one had. A restore was known only by the issuers of ids that it
 had closed, and a backup without datasets has none.
 
 **Fix.** After a restore, the metadata lists the workers that have shown no newer data. The drain of any other waits until it answers. `orphans --remove` adds all to the list.
-The list is of those that are cleared, so a worker that nobody knew at the restore is in doubt too, and so is each after an upgrade. The restore's own key now tells that there has been one.
+The list is of those that are cleared, so a worker that nobody knew at the restore is in doubt too, and so is each after an upgrade. The restore's own key now tells that there has been one, and `--afresh` writes it too.
 
 **Tests.** `tests/faults/test_drains_after_restores.py`.
 

@@ -87,12 +87,13 @@ def test_so_it_does_if_only_they_hold_newer_data(start_cluster, tmp_path, part, 
     retire_and_restore(cluster, holders, tmp_path / "newer")
 
 
-def test_removing_orphans_releases_a_worker_that_is_gone(start_cluster, tmp_path):
+@pytest.mark.parametrize("afresh", [False, True])
+def test_removing_orphans_releases_a_worker_that_is_gone(start_cluster, tmp_path, afresh):
     cluster = start_cluster(workers=4)
     cluster.run("backup", tmp_path / "empty")
     cluster.run("dataset", "add", "d", "-", input=b"a\n")
     gone = holders_of(cluster, "d", "*")[0]
-    restore(cluster, tmp_path / "empty")
+    restore(cluster, "--afresh" if afresh else tmp_path / "empty")
     switch_off_and_drain(cluster, [gone])
     cluster.run("orphans", "--remove")
     cluster.run("drain", gone.name, "--wait")

@@ -1,8 +1,10 @@
 """A node that drains at SIGTERM uses its notice, unless it knows that there is no need."""
 
+import os
 import shutil
 import signal
 import subprocess
+import time
 
 import pytest
 
@@ -12,10 +14,10 @@ from harness import wait_until
 RECORDS = [b"%d\n" % number for number in range(1000)]
 
 
-def launch(nodes, index):
+def launch(nodes, index, notice=3000):
     """The metadata hosts have no workers."""
     flags = f"--workers={int(index >= len(nodes.hosts))}", f"--machine=m{index}"
-    nodes.launch(index, "--listen", nodes.host(index), *flags, "--drain-on-term=3000")
+    nodes.launch(index, "--listen", nodes.host(index), *flags, f"--drain-on-term={notice}")
 
 
 def log_of(nodes, index):
@@ -31,10 +33,10 @@ def await_stop(nodes, *indexes):
 def start(make_nodes):
     made = []
 
-    def start(named, workers):
+    def start(named, workers, hosts_notice=3000):
         made.append(nodes := make_nodes(named=named))
         for index in range(named + workers):
-            launch(nodes, index)
+            launch(nodes, index, hosts_notice if index < named else 3000)
         nodes.await_workers(workers)
         nodes.run("dataset", "add", "data", "-", input=b"".join(RECORDS))
         return nodes
@@ -46,7 +48,7 @@ def start(make_nodes):
             node.wait()
 
 
-@pytest.mark.parametrize("lacking", ["a successor", "the coordinator too"])
+@pytest.mark.parametrize("lacking", ["a successor", "the coordinator too", "it as well, later"])
 def test_a_notice_waits_for_what_comes_in_time(start, lacking):
     nodes = start(named=1, workers=2)
     if lacking == "the coordinator too":
@@ -56,7 +58,10 @@ def test_a_notice_waits_for_what_comes_in_time(start, lacking):
         nodes.running[index].terminate()
     with pytest.raises(subprocess.TimeoutExpired):
         nodes.running[1].wait(20)
-    if lacking == "the coordinator too":
+    if lacking == "it as well, later":
+        nodes.running[0].terminate()
+        await_stop(nodes, 0)
+    if lacking != "a successor":
         launch(nodes, 0)
     launch(nodes, 3)
     await_stop(nodes, 1, 2)
@@ -76,6 +81,51 @@ def test_nodes_that_are_all_stopped_at_once_wait_for_nothing(start, named):
         node.terminate()
     await_stop(nodes, *nodes.running)
     assert "the whole cluster is stopping" in log_of(nodes, named)
+
+
+@pytest.mark.parametrize("hosts_notice", [0, 3000])
+@pytest.mark.parametrize("children_too", [False, True])
+def test_so_do_they_beside_hosts_that_do_not_drain_and_as_slurm_signals_them(
+    start, hosts_notice, children_too
+):
+    nodes = start(3, workers=2, hosts_notice=hosts_notice)
+    roles = ["workers", "coordinators", "etcd"] if children_too else []
+    children = [one for i in nodes.running for role in roles for one in nodes.processes(i, role)]
+    for process in *nodes.running.values(), *children:
+        os.kill(process.pid, signal.SIGTERM)
+    await_stop(nodes, *nodes.running)
+
+
+def test_the_hosts_wait_for_a_node_that_is_signalled_a_little_late(start):
+    nodes = start(named=1, workers=2)
+    for index in 0, 1:
+        nodes.running[index].terminate()
+    time.sleep(8)
+    nodes.running[2].terminate()
+    await_stop(nodes, *nodes.running)
+
+
+def test_eight_of_nine_machines_leave_in_two_turns(start):
+    nodes = start(named=1, workers=9)
+    for turn in range(1, 6), range(6, 9):
+        for index in turn:
+            nodes.running[index].terminate()
+        await_stop(nodes, *turn)
+        nodes.await_workers(10 - turn.stop)
+    assert any(nodes.folder.glob("n9/worker-0/blobs/*/block-0-*"))
+
+
+def test_a_maintenance_that_has_just_ended_excuses_no_drain(start):
+    nodes = start(named=1, workers=2)
+    name = f"{nodes.host(1)}-worker-0"
+    nodes.run("maintain", name, "--for=1h")
+    time.sleep(2)
+    nodes.run("maintain", name, "--for=0s")
+    nodes.running[0].send_signal(signal.SIGINT)
+    await_stop(nodes, 0)
+    nodes.running[1].terminate()
+    with pytest.raises(subprocess.TimeoutExpired):
+        nodes.running[1].wait(4)
 
 
 def test_nodes_in_maintenance_can_be_stopped_after_the_metadata_hosts(start):

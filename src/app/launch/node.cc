@@ -163,7 +163,7 @@ LeavingNode AsLeaving(Host& host, const LaunchFolder& folder, const Settings& se
   for (const std::string& base : settings.coordinators) {
     node.coordinators.push_back(AddressAt(base, kRpcPort));
   }
-  if (settings.named_host >= 0) node.own_coordinator = node.coordinators.at(settings.named_host);
+  if (settings.named_host >= 0) node.own_coordinator = settings.named_host;
   std::vector<std::filesystem::path> folders;
   for (const ProcessId process : settings.Processes()) {
     if (process.role != Role::kWorker) continue;
@@ -209,12 +209,16 @@ class Node {
 
   // A process that got the signal too is restarted meanwhile.
   Task<> UntilDrained(Settings settings) {
-    if (options_->drain_seconds == 0) co_return co_await UntilInterrupted();
+    const Duration limit = options_->drain_seconds * 1s;
     RpcClient rpc(*host_, MakeClusterPass(secret_));
     NoticeGiver notice(rpc, AsLeaving(*host_, *folder_, settings));
-    co_await Race(*host_, UntilInterrupted(), notice.FollowMaintenance());
+    TaskGroup following(*host_);
+    if (limit > 0s) following.Spawn(notice.FollowHosts());
+    co_await UntilInterrupted();
+    following.Cancel();
     if (LatestInterrupt() != SIGTERM) co_return;
-    co_await Race(*host_, UntilSigint(*host_), notice.Give(options_->drain_seconds * 1s));
+    Task<> leaving = limit > 0s ? notice.Give(limit) : notice.SayFarewell();
+    co_await Race(*host_, UntilSigint(*host_), std::move(leaving));
   }
 
   RealHost* host_;

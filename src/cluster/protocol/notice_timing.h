@@ -8,23 +8,31 @@ namespace eshuf {
 
 inline constexpr Duration kNoticePatience = 3s;
 
-// A coordinator follows the drain for this long after a notice.
+// A coordinator then answers without the metadata, since other hosts may have stopped already.
+inline constexpr Duration kNoticeMetadataPatience = 1s;
+
+// A notice lapses after this long, since it may arrive after its node has restarted.
 inline constexpr Duration kNoticeRepeatedWithin = 10s;
 
 // Nodes that are stopped within this time are stopped at once. A metadata host stays for so long,
-// so that it can tell the others.
+// unless all have been told to stop.
 inline constexpr Duration kStopSpread = 5s;
 
 // It waits this long for its coordinator, which is restarted if it got the signal too.
 inline constexpr Duration kOwnCoordinatorPatience = 15s;
 
-// A node asks this often whether its workers are in maintenance.
-inline constexpr Duration kMaintenanceNewsPeriod = 2s;
+// Metadata hosts that were not stopped at once with a node may only be restarting for this long.
+inline constexpr Duration kHostRestartMax = 60s;
+
+// A node that reaches a coordinator has its news within this time.
+inline constexpr Duration kNodesHearWithin = 2 * kHeartbeatInterval;
 
 // Neither side gives up for one lost notice.
 static_assert(2 * (kNoticePatience + kHeartbeatInterval) < kNoticeRepeatedWithin);
 
-// Nodes hear of a maintenance that began just before the metadata hosts were stopped.
-static_assert(2 * kMaintenanceNewsPeriod < kStopSpread);
+static_assert(kNoticeMetadataPatience < kNoticePatience);
+
+// A node that keeps asking is not left without a farewell.
+static_assert(kNoticePatience + kHeartbeatInterval < kStopSpread);
 
 }  // namespace eshuf

@@ -1,18 +1,19 @@
 #include "cluster/worker/notice.h"
 
 #include <algorithm>
+#include <map>
+#include <ranges>
 #include <utility>
 
 #include "cluster/protocol/limits.h"
-#include "cluster/protocol/notice.pb.h"
 #include "cluster/protocol/notice_timing.h"
+#include "cluster/worker/services.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
 namespace {
 
-// So that the other nodes hear that the cluster stops before the coordinators do stop.
-constexpr int kRoundsOfStopping = 4;
+constexpr size_t kAskedAtOnce = 32;
 
 pb::Peer PeerAt(const std::string& address) {
   pb::Peer coordinator;
@@ -20,101 +21,205 @@ pb::Peer PeerAt(const std::string& address) {
   return coordinator;
 }
 
+// Each worker that any host's last word has in that field.
+std::vector<pb::Peer> Named(const auto& hosts, const auto& field) {
+  std::map<uint64_t, pb::Peer> by_id;
+  for (const auto& host : hosts) {
+    for (const pb::Peer& worker : field(host.last_word)) by_id[worker.id()] = worker;
+  }
+  const auto workers = std::views::values(by_id);
+  return {workers.begin(), workers.end()};
+}
+
+Task<> AskUnlessOneStays(RpcClient& rpc, pb::Peer worker, bool& one_stays) {
+  if (one_stays) co_return;
+  const pb::AskWhetherStaying question;
+  auto answer = co_await Try(rpc.Ask<pb::Staying>(worker, question, kNoticePatience));
+  one_stays |= answer.ok() && answer.value().stays();
+}
+
+struct StayingService {
+  Task<pb::Staying> Answer(const pb::AskWhetherStaying& question) {
+    if (question.you_stop()) stops_until = host->Now() + kNoticeRepeatedWithin;
+    pb::Staying answer;
+    answer.set_stays(host->Now() >= stops_until);
+    co_return answer;
+  }
+
+  Host* host;
+  Instant stops_until = Instant::min();
+};
+
 }  // namespace
 
-NoticeGiver::NoticeGiver(RpcClient& rpc, LeavingNode node)
-    : rpc_(&rpc),
-      host_(&rpc.host()),
-      node_(std::move(node)),
-      says_all_stop_(node_.coordinators.size()),
-      drain_is_over_(node_.workers.empty()) {}
+Task<> ServeNotices(WorkerContext& worker) {
+  StayingService service{.host = &worker.host};
+  worker.server.Handle(service, &StayingService::Answer);
+  co_await Forever();
+}
 
-Task<> NoticeGiver::FollowMaintenance() {
-  if (node_.workers.empty()) co_await Forever();
-  pb::AskMaintenance question;
-  question.mutable_workers()->Assign(node_.workers.begin(), node_.workers.end());
-  for (size_t asked = host_->Random();;) {
-    co_await host_->Sleep(kMaintenanceNewsPeriod);
-    const pb::Peer coordinator = PeerAt(node_.coordinators[asked % node_.coordinators.size()]);
-    auto answer = co_await Try(rpc_->Ask<pb::Maintenance>(coordinator, question, kNoticePatience));
-    if (answer.ok()) {
-      maintained_until_ = host_->Now() + (answer.value().seconds_left() * 1s);
-    } else {
-      ++asked;
-    }
+NoticeGiver::NoticeGiver(RpcClient& rpc, LeavingNode node)
+    : rpc_(&rpc), host_(&rpc.host()), node_(std::move(node)), hosts_(node_.coordinators.size()) {}
+
+// Each by itself, so that a dead one hides no farewell of another.
+Task<> NoticeGiver::FollowHosts() {
+  return ForEach(*host_, hosts_.size(), hosts_.size(),
+                 [this](size_t index) { return Follow(index); });
+}
+
+Task<> NoticeGiver::Follow(size_t index) {
+  const pb::Peer coordinator = PeerAt(node_.coordinators[index]);
+  pb::Notice notice;
+  notice.mutable_workers()->Assign(node_.workers.begin(), node_.workers.end());
+  notice.set_is_given(given_at_.has_value());
+  notice.set_from_your_node(index == node_.own_coordinator);
+  notice.set_node(id_);
+  for (;; co_await host_->Sleep(kHeartbeatInterval)) {
+    notice.set_needs_farewell(!hosts_[index].left());
+    auto word = co_await Try(rpc_->Ask<pb::NoticeReply>(coordinator, notice, kNoticePatience));
+    if (given_at_) hosts_[index].answers = word.ok();
+    if (word.ok()) Note(hosts_[index], std::move(word.value()));
+    news_.NotifyAll();
   }
+}
+
+void NoticeGiver::Note(MetadataHost& from, pb::NoticeReply word) {
+  const Instant now = host_->Now();
+  from.maintained_until = now + (word.maintenance_seconds() * 1s);
+  for (MetadataHost& any : hosts_)
+    any.maintained_until = std::min(any.maintained_until, from.maintained_until);
+  from.last_word = std::move(word);
+  stops_with_the_hosts_ |= from.left() && given_at_ && now - *given_at_ <= kStopSpread;
+  stops_with_the_hosts_ &= MostHosts(&MetadataHost::left);
+  if (!HostsStop()) all_stop_since_.reset();
 }
 
 Task<> NoticeGiver::Give(Duration limit) {
+  given_at_ = host_->Now();
+  TaskGroup telling(*host_);
+  telling.Spawn(FollowHosts());
+  telling.Spawn(TellOwnWorkers());
+  telling.Spawn(WatchForAStop());
   co_await WaitAtMost(*host_, DrainAndStay(), limit);
   if (!drain_is_over_) host_->Log("drain_given_up", "its time is up");
+  telling.Cancel();
+  co_await ForEach(*host_, hosts_.size(), hosts_.size(),
+                   [this](size_t index) { return TakeLeaveOf(index); });
 }
 
-// A metadata host also stays for the drains of other nodes, which cannot end without one.
+Task<> NoticeGiver::TakeLeaveOf(size_t index) {
+  if (hosts_[index].answers == false) co_return;
+  const pb::Peer coordinator = PeerAt(node_.coordinators[index]);
+  pb::Notice last;
+  last.set_node(id_);
+  (void)co_await Try(rpc_->Ask<pb::NoticeReply>(coordinator, last, kHeartbeatInterval));
+}
+
+Task<> NoticeGiver::SayFarewell() {
+  if (!node_.own_coordinator) co_return;
+  node_ = {.coordinators = {node_.coordinators[*node_.own_coordinator]}, .own_coordinator = 0};
+  hosts_.resize(1);
+  drains_ = false;
+  co_await Give(kStopSpread);
+}
+
 Task<> NoticeGiver::DrainAndStay() {
-  const Instant began = host_->Now();
-  if (!drain_is_over_) co_await Drain();
+  TaskGroup staying(*host_);
+  staying.Spawn(StayForOthers());
+  if (!node_.workers.empty()) co_await Drain();
   drain_is_over_ = true;
-  if (node_.own_coordinator.empty()) co_return;
-  const pb::Peer own = PeerAt(node_.own_coordinator);
-  const pb::Notice for_no_worker;
-  for (Instant answered = began; !ClusterStops(); co_await host_->Sleep(kHeartbeatInterval)) {
-    co_await TellAll();
-    auto others = co_await Try(rpc_->Ask<pb::NoticeReply>(own, for_no_worker, kNoticePatience));
-    const Instant now = host_->Now();
-    if (others.ok()) answered = now;
-    const bool is_free =
-        others.ok() ? others.value().waits_for().empty() : now - answered > kOwnCoordinatorPatience;
-    if (is_free && now - began >= kStopSpread) co_return;
-  }
+  co_await staying.Join();
 }
 
 Task<> NoticeGiver::Drain() {
-  for (std::string shown;; co_await host_->Sleep(kHeartbeatInterval)) {
-    std::optional<std::string> waits_for = co_await TellAll();
-    // Workers in maintenance wait for nothing, so it has ended.
-    if (waits_for && !waits_for->empty()) maintained_until_ = Instant::min();
-    if (!waits_for) {
-      bool is_needed = host_->Now() >= maintained_until_;
-      if (is_needed) is_needed = co_await node_.holds_data();
-      waits_for = is_needed ? "a coordinator to answer. SIGINT stops the node as it is" : "";
+  for (std::string shown;; co_await news_.Wait()) {
+    std::string awaited = co_await WhatIsAwaited();
+    if (awaited.empty()) co_return host_->Log("node_drained", "its workers can be stopped");
+    if (all_stop_since_) {
+      if (stops_with_the_hosts_ || host_->Now() - *all_stop_since_ >= kHostRestartMax)
+        co_return host_->Log("drain_given_up", "the whole cluster is stopping");
+      awaited = "a minute, since the metadata hosts may only be restarting";
     }
-    if (waits_for->empty()) co_return host_->Log("node_drained", "its workers can be stopped");
-    if (ClusterStops()) co_return host_->Log("drain_given_up", "the whole cluster is stopping");
-    if (std::exchange(shown, *waits_for) != shown) {
+    if (std::exchange(shown, awaited) != awaited)
       host_->Log("node_draining", "waiting for {}", shown);
+  }
+}
+
+// A maintenance can have been ended behind this node's back, unless most hosts left during it.
+Task<std::string> NoticeGiver::WhatIsAwaited() {
+  std::vector<std::string> waits;
+  for (const MetadataHost& one : hosts_) {
+    if (one.answers == true && one.last_word.has_waits_for())
+      waits.push_back(one.last_word.waits_for());
+  }
+  if (!waits.empty()) co_return std::ranges::min(waits);  // One word that it is drained will do.
+  const auto left_during_maintenance = [now = host_->Now()](const MetadataHost& one) {
+    return one.left() && now < one.maintained_until;
+  };
+  if (std::ranges::all_of(hosts_, [](const auto& one) { return one.answers.has_value(); })) {
+    if (MostHosts(left_during_maintenance)) co_return "";
+    if (!co_await node_.holds_data()) co_return "";
+  }
+  co_return "a coordinator to answer. SIGINT stops the node as it is";
+}
+
+// The others must hear a metadata host's farewell, and their drains need most hosts.
+Task<> NoticeGiver::StayForOthers() {
+  if (!node_.own_coordinator) co_return;
+  const MetadataHost& own = hosts_[*node_.own_coordinator];
+  const pb::NoticeReply& word = own.last_word;
+  const Instant began = host_->Now();
+  for (Instant answered = began;; co_await news_.Wait()) {
+    const Instant now = host_->Now();
+    bool is_free = now - answered > kOwnCoordinatorPatience;
+    if (own.answers == true) {
+      answered = now;
+      const bool more_may_stop = now - began < kStopSpread && (drains_ || word.others_listen());
+      const bool is_needed = word.others_wait() && !MostHosts(&MetadataHost::stays);
+      is_free = word.others_know() && (all_stop_since_ || (!more_may_stop && !is_needed));
     }
+    if (is_free && drain_is_over_) co_return;
   }
 }
 
-// Returns what the workers wait for, unless no coordinator answers.
-Task<std::optional<std::string>> NoticeGiver::TellAll() {
-  std::vector<std::optional<std::string>> waits(node_.coordinators.size());
-  co_await ForEach(*host_, waits.size(), waits.size(),
-                   [&](size_t index) { return Tell(index, waits[index]); });
-  // Without most metadata hosts, nothing could be moved anyway. But one that is cut off hears no
-  // workers, so all that answer must agree.
-  bool all_stop = 2 * std::ranges::count(says_all_stop_, true) > std::ssize(waits);
-  for (size_t index = 0; index < waits.size(); ++index) {
-    all_stop &= !waits[index] || says_all_stop_[index];
+Task<> NoticeGiver::TellOwnWorkers() {
+  pb::AskWhetherStaying word;
+  word.set_you_stop(true);
+  for (;; co_await host_->Sleep(kHeartbeatInterval)) {
+    for (const pb::Peer& worker : Named(hosts_, [](const auto& last) { return last.workers(); }))
+      rpc_->Tell(worker, word, kNoticePatience);
   }
-  rounds_of_stopping_ = all_stop ? rounds_of_stopping_ + 1 : 0;
-  std::erase(waits, std::nullopt);
-  if (waits.empty()) co_return std::nullopt;
-  co_return std::ranges::min(waits);  // One word that they are drained is enough.
 }
 
-Task<> NoticeGiver::Tell(size_t coordinator, std::optional<std::string>& waits_for) {
-  const pb::Peer peer = PeerAt(node_.coordinators[coordinator]);
-  pb::Notice notice;
-  notice.mutable_workers()->Assign(node_.workers.begin(), node_.workers.end());
-  notice.set_you_stop_too(peer.address() == node_.own_coordinator);
-  auto answer = co_await Try(rpc_->Ask<pb::NoticeReply>(peer, notice, kNoticePatience));
-  if (!answer.ok()) co_return;
-  waits_for = answer.value().waits_for();
-  says_all_stop_[coordinator] = answer.value().all_stop();
+Task<> NoticeGiver::WatchForAStop() {
+  for (;; co_await host_->Sleep(kHeartbeatInterval)) {
+    bool all_stop = HostsStop();
+    if (all_stop) all_stop = !co_await AnyWorkerStays();
+    if (all_stop && HostsStop()) {
+      all_stop_since_ = all_stop_since_.value_or(host_->Now());
+    } else {
+      all_stop_since_.reset();
+    }
+    news_.NotifyAll();
+  }
 }
 
-bool NoticeGiver::ClusterStops() const { return rounds_of_stopping_ >= kRoundsOfStopping; }
+Task<bool> NoticeGiver::AnyWorkerStays() {
+  const std::vector workers = Named(hosts_, [](const auto& last) { return last.staying(); });
+  bool one_stays = false;
+  co_await ForEach(*host_, workers.size(), kAskedAtOnce, [&](size_t index) {
+    return AskUnlessOneStays(*rpc_, workers[index], one_stays);
+  });
+  co_return one_stays;
+}
+
+bool NoticeGiver::MostHosts(const std::function<bool(const MetadataHost&)>& are_so) const {
+  return 2 * std::ranges::count_if(hosts_, are_so) > std::ssize(hosts_);
+}
+
+bool NoticeGiver::HostsStop() const {
+  const auto may_stay = [](const MetadataHost& one) { return one.answers != false && !one.left(); };
+  return MostHosts(&MetadataHost::left) && std::ranges::none_of(hosts_, may_stay);
+}
 
 }  // namespace eshuf

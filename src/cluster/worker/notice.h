@@ -1,4 +1,8 @@
 // How a node has its workers drained before it stops.
+//
+// It gives up early only if the whole cluster has been told to stop: the last word of most metadata
+// hosts was a farewell, and no host or worker answers that it stays. Silence is no farewell, and a
+// lack of workers is no reason either, since a successor may be about to join.
 #pragma once
 
 #include <cstddef>
@@ -7,6 +11,8 @@
 #include <string>
 #include <vector>
 
+#include "cluster/protocol/notice.pb.h"
+#include "runtime/base/signal.h"
 #include "runtime/base/task.h"
 #include "runtime/net/rpc.h"
 
@@ -14,38 +20,59 @@ namespace eshuf {
 
 struct LeavingNode {
   std::vector<std::string> coordinators;  // The RPC addresses of all.
-  std::string own_coordinator;            // One of those, if it is a metadata host.
+  std::optional<size_t> own_coordinator;  // Among those, if it is a metadata host.
   std::vector<std::string> workers;
   std::function<Task<bool>()> holds_data;
 };
 
-// A node never concludes from silence, or from a lack of other workers, that waiting is of no use:
-// a coordinator may be restarting, and a successor may be about to join.
 class NoticeGiver {
  public:
   NoticeGiver(RpcClient& rpc, LeavingNode node);
 
   // Until cancelled, while the node runs.
-  Task<> FollowMaintenance();
+  Task<> FollowHosts();
 
-  // Returns once the workers can be stopped, once the metadata hosts say that they and all workers
-  // are being stopped, or after `limit`.
+  // Returns once the node can be stopped, or after `limit`.
   Task<> Give(Duration limit);
 
+  // In place of both, for a metadata host that does not drain, since other nodes may.
+  Task<> SayFarewell();
+
  private:
+  struct MetadataHost {
+    pb::NoticeReply last_word;
+    Instant maintained_until = Instant::min();  // By that, unless a later word ends it sooner.
+    std::optional<bool> answers;                // No value before it has been given the notice.
+
+    [[nodiscard]] bool left() const { return last_word.farewell(); }
+    [[nodiscard]] bool stays() const { return answers == true && !left(); }
+  };
+
+  Task<> Follow(size_t index);
+  void Note(MetadataHost& from, pb::NoticeReply word);
+  Task<> TellOwnWorkers();
+  Task<> WatchForAStop();
+  Task<bool> AnyWorkerStays();
+  Task<std::string> WhatIsAwaited();
   Task<> Drain();
+  Task<> StayForOthers();
   Task<> DrainAndStay();
-  Task<std::optional<std::string>> TellAll();
-  Task<> Tell(size_t coordinator, std::optional<std::string>& waits_for);
-  [[nodiscard]] bool ClusterStops() const;
+  Task<> TakeLeaveOf(size_t index);
+
+  [[nodiscard]] bool MostHosts(const std::function<bool(const MetadataHost&)>& are_so) const;
+  [[nodiscard]] bool HostsStop() const;
 
   RpcClient* rpc_;
   Host* host_;
   LeavingNode node_;
-  Instant maintained_until_ = Instant::min();
-  std::vector<bool> says_all_stop_;  // By each coordinator's last answer.
-  int rounds_of_stopping_ = 0;
-  bool drain_is_over_;
+  uint64_t id_ = host_->Random();
+  std::vector<MetadataHost> hosts_;
+  std::optional<Instant> given_at_;
+  std::optional<Instant> all_stop_since_;
+  bool stops_with_the_hosts_ = false;
+  bool drains_ = true;
+  bool drain_is_over_ = false;
+  Signal news_;
 };
 
 }  // namespace eshuf

@@ -44,8 +44,9 @@ Task<> BeginAfresh(CoordinatorContext& coordinator, Actor by) {
     throw Error(ErrorKind::kConflict, "a restore is unfinished; repeat that, or empty etcd again");
   }
   const std::string key = keys::Of(keys::kWitnesses);
-  MetaTransaction begin{
-      .conditions = {{key, 0}}, .puts = {{key, ""}}, .deletes = {keys::Of(keys::kNoBackup)}};
+  MetaTransaction begin{.conditions = {{key, 0}},
+                        .puts = {{key, ""}, {keys::Of(keys::kLastRestore), "afresh"}},
+                        .deletes = {keys::Of(keys::kNoBackup)}};
   const Event event = ClusterEvent(std::move(by), "restored", "afresh");
   co_await catalog.meta.Commit(catalog.events.Note(event, std::move(begin)));
   co_await coordinator.host.Sleep(kTrustFor);  // Until no coordinator remembers a refusal.

@@ -47,7 +47,6 @@ class Membership {
         register_(coordinator.host, coordinator.catalog.unfenced, *roster_,
                   [this] { return RegisterOfOldRelease(*meta_); }) {
     coordinator.server.Handle(*this, &Membership::HearNotice);
-    coordinator.server.Handle(*this, &Membership::TellMaintenance);
   }
 
   Task<> Run() {
@@ -61,6 +60,11 @@ class Membership {
   }
 
  private:
+  struct OtherNode {
+    Instant asked;
+    bool needs_farewell = false;
+  };
+
   Task<> Repeat(Duration period, Task<> (Membership::*step)()) {
     while (true) {
       co_await coordinator_->host.Sleep(period);
@@ -68,59 +72,75 @@ class Membership {
     }
   }
 
-  // A worker in maintenance is expected back, so its data stays.
   Task<pb::NoticeReply> HearNotice(const pb::Notice& notice) {
-    if (notice.you_stop_too()) stopping_until_ = coordinator_->host.Now() + kNoticeRepeatedWithin;
-    co_await roster_->Settled();
-    co_await roster_->DrainsKnown();
-    std::set<std::string_view> unheard(notice.workers().begin(), notice.workers().end());
-    pb::NoticeReply reply;
-    for (const auto& [id, worker] : roster_->members()) {
-      if (worker.replaced || !unheard.contains(worker.name())) continue;
-      if (worker.live) roster_->NoteNotice(id);
-      if (worker.duty == Duty::kServes) continue;  // It is silent, and may hold anything.
-      unheard.erase(worker.name());
-      if (worker.duty == Duty::kMaintained) continue;
-      asked_until_ = coordinator_->host.Now() + kNoticeRepeatedWithin;
-      const std::string wait = WaitOf(worker);
-      if (!wait.empty()) reply.set_waits_for(wait);
+    Host& host = coordinator_->host;
+    const Instant lapses = host.Now() + kNoticeRepeatedWithin;
+    if (!notice.from_your_node()) {
+      listeners_[notice.node()] = {host.Now(), notice.needs_farewell()};
+    } else if (notice.is_given()) {
+      stopping_until_ = lapses;
     }
-    if (!unheard.empty()) reply.set_waits_for(fmt::format("{} to answer", *unheard.begin()));
-    if (notice.workers().empty() && AnyNoticeWaits()) reply.set_waits_for("other nodes to drain");
-    reply.set_all_stop(coordinator_->host.Now() < stopping_until_ && AllWorkersStop());
+    co_await roster_->Settled();
+    pb::NoticeReply reply;
+    if (notice.is_given() && !notice.workers().empty()) {
+      const Result<> known = co_await Try(
+          Within(host, kNoticeMetadataPatience, "the metadata", roster_->DrainsKnown()));
+      const std::string wait = TakeNotice(notice);
+      if (known.ok()) reply.set_waits_for(wait);
+      if (!wait.empty() && !notice.from_your_node()) others_wait_until_ = lapses;
+    }
+    DescribeWorkers(notice, reply);
+    std::erase_if(listeners_, [oldest = host.Now() - kStopSpread](const auto& one) {
+      return one.second.asked < oldest;
+    });
+    if (host.Now() < stopping_until_) AddFarewell(reply);
     co_return reply;
   }
 
-  Task<pb::Maintenance> TellMaintenance(const pb::AskMaintenance& question) {
-    co_await roster_->Settled();
-    co_await roster_->DrainsKnown();
-    std::set<std::string_view> others(question.workers().begin(), question.workers().end());
-    int64_t first_end = INT64_MAX;
-    for (const auto [id, until] : roster_->maintenance()) {
-      const Member* const worker = roster_->Find(id);
-      if (worker == nullptr || worker->duty != Duty::kMaintained) continue;
-      if (others.erase(worker->name()) > 0) first_end = std::min(first_end, until);
+  [[nodiscard]] std::vector<const Member*> WorkersOf(const pb::Notice& notice) const {
+    const std::set<std::string_view> names(notice.workers().begin(), notice.workers().end());
+    std::vector<const Member*> workers;
+    for (const auto& [id, worker] : roster_->members()) {
+      if (!worker.replaced && names.contains(worker.name())) workers.push_back(&worker);
     }
-    pb::Maintenance answer;
-    if (others.empty()) answer.set_seconds_left(first_end - roster_->clock().UnixSeconds());
-    co_return answer;
+    return workers;
   }
 
-  // A silent one could be given nothing once the metadata hosts have stopped.
-  [[nodiscard]] bool AllWorkersStop() const {
-    return std::ranges::none_of(std::views::values(roster_->members()), [](const Member& worker) {
-      return worker.takes_work() && !worker.gave_notice;
-    });
+  // Returns what it waits for. A worker in maintenance is expected back, so its data stays.
+  std::string TakeNotice(const pb::Notice& notice) {
+    std::set<std::string_view> unheard(notice.workers().begin(), notice.workers().end());
+    std::string wait;
+    for (const Member* const worker : WorkersOf(notice)) {
+      if (worker->live) roster_->NoteNotice(worker->id());
+      if (worker->duty == Duty::kServes) continue;  // It is silent, and may hold anything.
+      unheard.erase(worker->name());
+      if (worker->duty == Duty::kMaintained) continue;
+      asked_until_ = coordinator_->host.Now() + kNoticeRepeatedWithin;
+      if (wait.empty()) wait = drains_.value(IdText(worker->id()), "the next check");
+    }
+    return unheard.empty() ? wait : fmt::format("{} to answer", *unheard.begin());
   }
 
-  [[nodiscard]] std::string WaitOf(const Member& worker) const {
-    return drains_.value(IdText(worker.id()), "the next check");
+  void DescribeWorkers(const pb::Notice& notice, pb::NoticeReply& reply) const {
+    std::vector<int64_t> ends;
+    for (const Member* const worker : WorkersOf(notice)) {
+      *reply.add_workers() = worker->peer();
+      if (worker->duty == Duty::kMaintained)
+        ends.push_back(roster_->maintenance().at(worker->id()));
+    }
+    if (!ends.empty() && std::cmp_equal(ends.size(), notice.workers_size()))
+      reply.set_maintenance_seconds(std::ranges::min(ends) - roster_->clock().UnixSeconds());
   }
 
-  [[nodiscard]] bool AnyNoticeWaits() const {
-    return std::ranges::any_of(std::views::values(roster_->members()), [this](const Member& one) {
-      return one.duty == Duty::kLeaves && !WaitOf(one).empty();
-    });
+  void AddFarewell(pb::NoticeReply& reply) const {
+    reply.set_farewell(true);
+    for (const Member* const worker : roster_->Usable()) {
+      if (!worker->gave_notice) *reply.add_staying() = worker->peer();
+    }
+    reply.set_others_listen(!listeners_.empty());
+    reply.set_others_know(
+        std::ranges::none_of(std::views::values(listeners_), &OtherNode::needs_farewell));
+    reply.set_others_wait(coordinator_->host.Now() < others_wait_until_);
   }
 
   // Once for all the nodes that ask, since a third of the cluster may.
@@ -181,6 +201,8 @@ class Membership {
   Register register_;
   Instant asked_until_ = Instant::min();
   Instant stopping_until_ = Instant::min();  // Its own node's notice lapses like any other.
+  std::map<uint64_t, OtherNode> listeners_;
+  Instant others_wait_until_ = Instant::min();
   nlohmann::json drains_ = nlohmann::json::object();  // As in the healer's report.
 };
 

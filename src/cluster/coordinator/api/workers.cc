@@ -11,6 +11,7 @@
 #include "cluster/coordinator/cleanup/witness_list.h"
 #include "cluster/coordinator/core/fields.h"
 #include "cluster/coordinator/heal/report.h"
+#include "cluster/protocol/notice_timing.h"
 
 namespace eshuf {
 namespace {
@@ -144,6 +145,7 @@ Task<HttpResponse> SetMaintenance(CoordinatorContext& coordinator, Presence& pre
     co_await meta.Commit(coordinator.catalog.events.Note(event, std::move(change)));
   }
   co_await presence.HaveAllLook();
+  co_await coordinator.host.Sleep(kNodesHearWithin);  // This host may be about to stop.
   co_return JsonResponse(*answer);
 }
 

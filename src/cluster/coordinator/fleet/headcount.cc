@@ -35,6 +35,7 @@ Headcount Headcount::Of(std::span<const Member* const> counted,
   std::set<std::string_view> staying = owing;
   std::set<std::string_view> expected;
   std::set<std::string_view> heard;
+  std::set<std::string_view> accounted;
   std::set<std::string_view> writable;
   std::set<std::string_view> names;
   std::map<std::string_view, size_t> usable_on;
@@ -44,7 +45,9 @@ Headcount Headcount::Of(std::span<const Member* const> counted,
     if (member->duty == Duty::kDrained) continue;
     owing.insert(machine);
     names.insert(member->site.machine);
-    if (!member->drains()) staying.insert(machine);
+    const bool has_left = !member->live && member->gave_notice && member->duty == Duty::kServes;
+    if (!member->drains() && !has_left) staying.insert(machine);
+    if (member->live || (has_left && member->expected)) accounted.insert(machine);
     if (member->expected) expected.insert(machine);
     if (member->live) heard.insert(machine);
     if (!member->takes_work()) continue;
@@ -55,6 +58,7 @@ Headcount Headcount::Of(std::span<const Member* const> counted,
   return {.owing = static_cast<uint32_t>(owing.size()),
           .staying = static_cast<uint32_t>(staying.size()),
           .expected = static_cast<uint32_t>(expected.size()),
+          .accounted = static_cast<uint32_t>(accounted.size()),
           .heard = static_cast<uint32_t>(heard.size()),
           .usable = static_cast<uint32_t>(usable_on.size()),
           .writable = static_cast<uint32_t>(writable.size()),

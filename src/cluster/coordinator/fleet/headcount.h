@@ -16,9 +16,10 @@ inline constexpr uint32_t kEverSoMany = UINT32_MAX - 1;
 
 // A machine that is leaving counts like a silent one, except that it is heard.
 struct Headcount {
-  uint32_t owing = 0;     // Those that are not drained. All of the next are among them.
-  uint32_t staying = 0;   // They are not leaving.
-  uint32_t expected = 0;  // To answer. See kAbsenceMax.
+  uint32_t owing = 0;      // Those that are not drained. All of the next are among them.
+  uint32_t staying = 0;    // They are not leaving, and have not left with notice.
+  uint32_t expected = 0;   // To answer. See kAbsenceMax.
+  uint32_t accounted = 0;  // Of those, the ones that are heard or have left with notice.
   uint32_t heard = 0;
   uint32_t usable = 0;  // They are heard and stay.
   uint32_t writable = 0;
@@ -35,7 +36,7 @@ struct Headcount {
                       std::span<const std::string_view> refused);
 
   // If not, this coordinator is likely the one that is cut off.
-  [[nodiscard]] bool HearsMost() const { return 2 * heard >= expected; }
+  [[nodiscard]] bool HearsMost() const { return 2 * accounted >= expected; }
 
   // How many copies are promised when `wanted` are asked for: one on each machine if there are
   // fewer. A machine counts until it is drained or forgotten, however long it is silent. Whatever

@@ -60,10 +60,7 @@ Task<> TestDiskOf(Fleet fleet, WorkerId id) {
 }  // namespace
 
 Task<> ThrowOnceMissed(Fleet fleet, const Member& member) {
-  // A worker that seems to stall may be dead, and one that has had notice cannot wait for it.
-  const auto leaves = [](const auto& one) { return one.second.duty == Duty::kLeaves; };
-  while (member.live ||
-         (fleet.ViewOf(member).stalls && std::ranges::none_of(fleet.roster.members(), leaves))) {
+  while (member.live || (fleet.ViewOf(member).stalls && !fleet.roster.AnyLeaves())) {
     co_await fleet.host.Sleep(kPauseBeforeRetry);
   }
   throw Error(ErrorKind::kUnavailable, "{} has fallen silent", member.name());

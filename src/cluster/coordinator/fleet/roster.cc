@@ -210,7 +210,7 @@ void Roster::ReviewAll() {
   for_jobs.reserve(members_.size());
   for (const auto& [id, member] : members_)
     for_jobs.push_back(ForJobs(member, observed[for_jobs.size()]));
-  norm_for_jobs_.slack = SlackOf(for_jobs);
+  if (!AnyLeaves()) norm_for_jobs_.slack = SlackOf(for_jobs);
   for (auto next = observed.begin(); auto& [id, member] : members_) Review(member, *next++);
   for (auto& [id, member] : unheard_) Review(member);
 }
@@ -307,6 +307,10 @@ bool Roster::IsReplaced(WorkerId id) const {
 bool Roster::Drains(WorkerId id) const {
   const Member* const member = Find(id);
   return member != nullptr ? member->drains() : draining_.contains(id);
+}
+
+bool Roster::AnyLeaves() const {
+  return std::ranges::count(members_ | std::views::values, Duty::kLeaves, &Member::duty) > 0;
 }
 
 std::vector<const Member*> Roster::Counted() const {

@@ -138,6 +138,9 @@ class Roster {
   // The node of this live worker is about to stop it, and keeps saying so. See Duty::kLeaves.
   void NoteNotice(WorkerId id);
 
+  // A worker that seems to stall may be dead, and one that has had notice cannot wait for it.
+  [[nodiscard]] bool AnyLeaves() const;
+
   // Until when, in Unix seconds, each of these workers is in maintenance. That ends when
   // another takes its place in the register.
   void SetMaintenance(std::map<WorkerId, int64_t> until);

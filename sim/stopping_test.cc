@@ -1,0 +1,205 @@
+// When a node that has been told to stop may do so undrained: whole clusters that stop, in any
+// order, and what only looks like that.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <functional>
+#include <string>
+#include <utility>
+
+#include "cluster/protocol/notice_timing.h"
+#include "sim/beds.h"
+#include "sim/departures.h"
+#include "sim/operations.h"
+#include "sim/script.h"
+
+namespace eshuf::sim {
+namespace {
+
+constexpr Duration kNotice = 14min;
+
+// Each node runs from the call, gets SIGTERM `after` that, and halts its process when it may.
+class Nodes {
+ public:
+  explicit Nodes(Cluster& cluster) : cluster_(&cluster), running_(cluster.client) {}
+
+  void StopMachine(size_t machine, Duration after) {
+    running_.Spawn(Run(AsLeaving(*cluster_, cluster_->machines[machine]),
+                       WorkerOn(*cluster_, machine), after, /*drains=*/true));
+  }
+
+  void StopHost(size_t index, Duration after, bool drains = true) {
+    running_.Spawn(
+        Run(AsLeavingHost(*cluster_, index), cluster_->coordinators[index], after, drains));
+  }
+
+  Task<> AllStopWithin(Duration limit) {
+    return Within(cluster_->client, limit, "the stop", running_.Join());
+  }
+
+  [[nodiscard]] size_t running() const { return running_.running(); }
+
+ private:
+  Task<> Run(LeavingNode node, Server& process, Duration after, bool drains) {
+    RpcClient rpc(cluster_->client, MakeClusterPass(std::string(kSecret)));
+    NoticeGiver notice(rpc, std::move(node));
+    TaskGroup following(cluster_->client);
+    if (drains) following.Spawn(notice.FollowHosts());
+    co_await cluster_->client.Sleep(after);
+    following.Cancel();
+    Task<> leaving = drains ? notice.Give(kNotice) : notice.SayFarewell();
+    co_await std::move(leaving);
+    process.Halt(false);
+  }
+
+  Cluster* cluster_;
+  TaskGroup running_;
+};
+
+// Of three hosts, and of the machines, one may have lost its power before.
+Task<> StopInAnyOrder(Duration spread, Duration limit, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 10);
+  Dice& dice = cluster.world.dice();
+  Duration last{};
+  const auto some_time = [&] {
+    const Duration time = spread * dice.Below(100) / 100;
+    last = std::max(last, time);
+    return time;
+  };
+  Nodes nodes(cluster);
+  const bool hosts_drain = dice.Percent(50);
+  for (size_t host = 0; host < cluster.coordinators.size(); ++host) {
+    if (host == 2 && dice.Percent(50)) {
+      cluster.coordinators[host].Halt(true);
+    } else {
+      nodes.StopHost(host, some_time(), hosts_drain);
+    }
+  }
+  for (size_t machine = 0; machine < cluster.plan.machines; ++machine) {
+    if (machine == 0 && dice.Percent(30)) {
+      Destroy(cluster, machine);
+    } else {
+      nodes.StopMachine(machine, some_time());
+    }
+  }
+  co_await nodes.AllStopWithin(last + limit);
+}
+
+void StopClusters(Duration spread, Duration limit) {
+  for (uint32_t seed = 1; seed <= 12; ++seed) {
+    const Script script = std::bind_front(StopInAnyOrder, spread, limit);
+    EXPECT_EQ(Play(seed, {.coordinators = 1 + (seed % 3)}, script).violation, "") << seed;
+  }
+}
+
+TEST(Stopping, NodesThatAreSignalledTogetherStopInSeconds) { StopClusters(4s, 15s); }
+
+TEST(Stopping, OtherwiseTheyStopAMinuteAfterTheLastSignal) {
+  for (const Duration spread : {20s, 120s}) StopClusters(spread, kHostRestartMax + 15s);
+}
+
+// Either all machines have notice, or the host stays away for longer than it could then.
+Task<> RestartTheOnlyHost(size_t leaving, Duration notices_at, Duration away, Cluster& cluster,
+                          ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 20);
+  const size_t blocks = PlacesOf(cluster, kBlocks).size();
+  Nodes machines(cluster);
+  for (size_t machine = 0; machine < leaving; ++machine) machines.StopMachine(machine, notices_at);
+  Nodes host(cluster);
+  host.StopHost(0, 10s);
+  co_await host.AllStopWithin(20s);
+  co_await cluster.client.Sleep(away);
+  EXPECT_EQ(machines.running(), leaving);
+  cluster.coordinators.front().Resume(false);
+  co_await cluster.client.Sleep(2min);
+  cluster.machines.back().present = true;
+  cluster.machines.back().workers.front().Resume(true);
+  co_await machines.AllStopWithin(30s);
+  for (size_t machine = 0; machine < leaving; ++machine) Destroy(cluster, machine);
+  EXPECT_EQ(PlacesOf(cluster, kBlocks).size(), blocks);
+}
+
+TEST(Stopping, ARestartOfTheOnlyHostEndsNoNotice) {
+  const ClusterPlan plan{.machines = 4, .coordinators = 1, .copies = 1};
+  PlaySeeds(plan, std::bind_front(RestartTheOnlyHost, 4, 0s, 50s));
+  PlaySeeds(plan, std::bind_front(RestartTheOnlyHost, 4, 20s, 50s));
+  PlaySeeds(plan, std::bind_front(RestartTheOnlyHost, 3, 20s, 10min));
+}
+
+Task<> StopAHostBesideAHaltedOne(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 10);
+  cluster.coordinators[1].Halt(true);
+  Nodes nodes(cluster);
+  nodes.StopHost(0, 0s);
+  for (size_t machine = 0; machine < cluster.plan.machines; ++machine)
+    nodes.StopMachine(machine, 0s);
+  co_await cluster.client.Sleep(4min);
+  EXPECT_EQ(nodes.running(), cluster.plan.machines + 1);
+  cluster.machines.back().workers.front().Resume(true);
+  co_await nodes.AllStopWithin(30s);
+}
+
+TEST(Stopping, AHostStaysForDrainsThatHaveNoMajorityWithoutIt) {
+  PlaySeeds({.coordinators = 3}, StopAHostBesideAHaltedOne);
+}
+
+enum class Hosts : uint8_t { kStop, kCrash };
+
+// The maintenance gets its last length at `changed_at`, unless the hosts are gone by then.
+Task<> StopAfterTheHosts(Hosts how, Duration length, Duration changed_at, Cluster& cluster,
+                         ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 20);
+  co_await Maintain(api, "m0w0", 1h);
+  Nodes machine(cluster);
+  machine.StopMachine(0, 2min);
+  const Instant signalled = cluster.client.Now() + 2min;
+  Nodes hosts(cluster);
+  for (size_t host = 0; how == Hosts::kStop && host < cluster.coordinators.size(); ++host)
+    hosts.StopHost(host, 250ms);
+  co_await cluster.client.Sleep(changed_at);
+  const Result<> changed =
+      co_await Try(Within(cluster.client, 10s, "it", Maintain(api, "m0w0", length)));
+  EXPECT_TRUE(changed.ok() || changed_at > 4s);
+  for (size_t host = 0; how == Hosts::kCrash && host < cluster.coordinators.size(); ++host)
+    cluster.coordinators[host].Halt(false);
+  if (!changed.ok()) co_return;
+  co_await cluster.client.Sleep(signalled + 1s - cluster.client.Now());
+  const bool lasts = length > 2min;
+  if (!lasts) co_await cluster.client.Sleep(2min);
+  EXPECT_EQ(machine.running(), lasts ? 0 : 1);
+}
+
+TEST(Stopping, NeedsNoHostForAsLongAsAMaintenanceLasts) {
+  for (const Duration length : {0s, 60s, 180s})
+    PlaySeeds({.machines = 3}, std::bind_front(StopAfterTheHosts, Hosts::kStop, length, 1s));
+}
+
+TEST(Stopping, AMaintenanceThatEndsJustBeforeTheHostsGoExcusesNoDrain) {
+  const ClusterPlan plan{.machines = 3, .coordinators = 1};
+  PlaySeeds(plan, std::bind_front(StopAfterTheHosts, Hosts::kCrash, 0s, 4s));
+  for (Duration at = 4s; at < 6s; at += 200ms) {
+    const Script script = std::bind_front(StopAfterTheHosts, Hosts::kStop, 0s, at);
+    EXPECT_EQ(Play(1, plan, script).violation, "");
+  }
+}
+
+// As a node does that is paused or cut off.
+Task<> MissTheEndOfAMaintenance(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 20);
+  co_await Maintain(api, "m0w0", 1h);
+  RpcClient rpc(cluster.client, MakeClusterPass(std::string(kSecret)));
+  NoticeGiver notice(rpc, AsLeaving(cluster, cluster.machines[0]));
+  co_await WaitAtMost(cluster.client, notice.FollowHosts(), 5s);
+  co_await Maintain(api, "m0w0", 0s);
+  for (Server& coordinator : cluster.coordinators) coordinator.Halt(false);
+  const Instant began = cluster.client.Now();
+  co_await notice.Give(2min);
+  EXPECT_GE(cluster.client.Now() - began, 2min);
+}
+
+TEST(Stopping, NorDoesOneWhoseEndTheNodeHasMissed) {
+  PlaySeeds({.machines = 3}, MissTheEndOfAMaintenance);
+}
+
+}  // namespace
+}  // namespace eshuf::sim
