@@ -24,15 +24,31 @@ Task<> AddFromPipe(ApiClient& api, uint64_t bytes, uint32_t part = 0, uint32_t p
   co_await AddFromSource(api, std::move(options), *source);
 }
 
-Task<> LoseAllFirstHolders(Cluster& cluster, ApiClient& api) {
+// Returns the holders of a block, once it has stored some.
+Task<std::set<size_t>> BeginASlowPipe(Cluster& cluster, ApiClient& api, TaskGroup& load) {
   cluster.client.slowness = 10'000;
-  TaskGroup load(cluster.client);
   load.Spawn(AddFromPipe(api, 2'000'000));
   while (PlacesOf(cluster, kBlocks).size() < 20) co_await cluster.client.Sleep(100ms);
-  const std::set<size_t> holders = PlacesOf(cluster, kBlocks).begin()->second;
+  co_return PlacesOf(cluster, kBlocks).begin()->second;
+}
+
+using Loss = void (*)(Cluster&, size_t machine);
+
+void ReturnWithoutBlocks(Cluster& cluster, size_t machine) {
+  Server& worker = WorkerOn(cluster, machine);
+  for (const auto& [path, machines] : PlacesOf(cluster, kBlocks)) {
+    if (machines.contains(machine)) worker.disk.Remove(path);
+  }
+  worker.Halt(false);
+  worker.Resume(false);
+}
+
+Task<> LoseAllFirstHolders(Loss loss, Cluster& cluster, ApiClient& api) {
+  TaskGroup load(cluster.client);
+  const std::set<size_t> holders = co_await BeginASlowPipe(cluster, api, load);
   for (const size_t machine : holders) {
     EXPECT_EQ(load.running(), 1);
-    Destroy(cluster, machine);
+    loss(cluster, machine);
     co_await cluster.client.Sleep(25s);
   }
   co_await load.Join();
@@ -40,32 +56,79 @@ Task<> LoseAllFirstHolders(Cluster& cluster, ApiClient& api) {
 }
 
 TEST(LoadCopies, APipeOutlastsTheDeathOfEachHolderInTurn) {
+  const Script script = std::bind_front(LoseAllFirstHolders, Loss(Destroy));
   for (const uint64_t seed : {1, 2, 3})
-    EXPECT_EQ(Play(seed, {.machines = 6}, LoseAllFirstHolders).violation, "");
+    EXPECT_EQ(Play(seed, {.machines = 6}, script).violation, "");
+}
+
+TEST(LoadCopies, APipeOutlastsAnOldDiskOfEachHolderInTurn) {
+  const Script script = std::bind_front(LoseAllFirstHolders, ReturnWithoutBlocks);
+  for (const uint64_t seed : {1, 2, 3})
+    EXPECT_EQ(Play(seed, {.machines = 6}, script).violation, "");
+}
+
+Task<> SendAllFirstHoldersAway(bool restart, Cluster& cluster, ApiClient& api) {
+  TaskGroup load(cluster.client);
+  const std::set<size_t> holders = co_await BeginASlowPipe(cluster, api, load);
+  const std::string block = PlacesOf(cluster, kBlocks).begin()->first;
+  for (const size_t machine : holders) {
+    Server& worker = WorkerOn(cluster, machine);
+    restart ? worker.Halt(false) : void(++worker.process.pauses);
+    co_await cluster.client.Sleep(18s);
+    EXPECT_EQ(PlacesOf(cluster, kBlocks).at(block).size(), 4);
+    restart ? worker.Resume(false) : void(--worker.process.pauses);
+    while (load.running() == 1 && PlacesOf(cluster, kBlocks).at(block).size() > 3)
+      co_await cluster.client.Sleep(100ms);
+    EXPECT_EQ(load.running(), 1);
+    EXPECT_EQ(PlacesOf(cluster, kBlocks).at(block), holders);
+  }
+  co_await load.Join();
+  EXPECT_EQ(FewestCopies(cluster), 3);
+}
+
+TEST(LoadCopies, APipeGivesBackTheCopiesThatItMadeForAbsentHolders) {
+  for (const bool restart : {false, true}) {
+    const Script script = std::bind_front(SendAllFirstHoldersAway, restart);
+    EXPECT_EQ(Play(1, {.machines = 6}, script).violation, "");
+  }
 }
 
 // The dataset still lacks a part, so no join counts its copies.
-Task<> RepairBesideADrain(Cluster& cluster, ApiClient& api) {
+Task<> RepairBeside(Task<> departure, Cluster& cluster, ApiClient& api) {
   co_await AddFromPipe(api, 1'000'000, 0, 2);
   co_await cluster.client.Sleep(20s);
   const size_t blocks = PlacesOf(cluster, kBlocks).size();
-  for (const auto& [path, machines] : PlacesOf(cluster, kBlocks)) {
-    for (const size_t machine : machines) WorkerOn(cluster, machine).disk.Remove(path);
-  }
-  for (Server* const worker : cluster.Workers()) {
-    worker->Halt(false);
-    worker->Resume(false);
-  }
+  for (size_t machine = 0; machine < cluster.machines.size(); ++machine)
+    ReturnWithoutBlocks(cluster, machine);
   co_await cluster.client.Sleep(20s);
   cluster.client.slowness = 3000;
   TaskGroup repair(cluster.client);
   repair.Spawn(AddFromPipe(api, 1'000'000, 0, 2));
   while (PlacesOf(cluster, kBlocks).empty()) co_await cluster.client.Sleep(10ms);
-  co_await SetDraining(cluster, cluster.machines[0], true);
+  co_await std::move(departure);
   co_await repair.Join();
   cluster.machines[0].present = false;
   EXPECT_EQ(PlacesOf(cluster, kBlocks).size(), blocks);
   EXPECT_EQ(FewestCopies(cluster), 3);
+}
+
+Task<> RepairBesideADrain(Cluster& cluster, ApiClient& api) {
+  return RepairBeside(SetDraining(cluster, cluster.machines[0], true), cluster, api);
+}
+
+Task<> GoAwayWithBlocks(Cluster& cluster, ApiClient& api) {
+  while (PlacesOf(cluster, kBlocks).size() < 30) co_await cluster.client.Sleep(10ms);
+  co_await GoAwayInMaintenance(cluster, api, 0);
+}
+
+Task<> RepairBesideAMaintenance(Cluster& cluster, ApiClient& api) {
+  return RepairBeside(GoAwayWithBlocks(cluster, api), cluster, api);
+}
+
+// The healer would wait for that worker.
+TEST(LoadCopies, ARepairReplacesTheCopiesThatItLoses) {
+  for (const uint64_t seed : {1, 2, 3})
+    EXPECT_EQ(Play(seed, {.machines = 4}, RepairBesideAMaintenance).violation, "");
 }
 
 TEST(LoadCopies, ARepairCountsNoCopyOnADrainedWorker) {

@@ -11,6 +11,5 @@
 **Tests.** `test_a_load_from_a_pipe_gets_its_lost_copies_back_while_it_runs` and `LoadCopies.APipeOutlastsTheDeathOfEachHolderInTurn`.
 
 **Cost.** Such a load renews every 4 s, not every 30 s. A worker that is away for over about 10 s has its blocks copied. Files are still read again at the end.
-Copies that are damaged on a live worker are still found only at the seal.
 
 **What else was weighed.** The healer would have to list the load's blocks on every worker, and cannot tell a block that lacks copies from one that is still being sent.

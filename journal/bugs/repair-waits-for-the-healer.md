@@ -6,6 +6,8 @@
 
 **Cause.** The new check of a repair's copies refuses, and the client only repeats its list.
 
-**Fix.** None yet.
+**Fix.** The answer now says that copies are missing, as that of a seal does. The client gets a new grant and makes them, and the coordinator adds their holders to the document.
 
-**Test.** `tests/open/test_open_repairs.py` is expected to fail.
+**Test.** `LoadCopies.ARepairReplacesTheCopiesThatItLoses`. The finder's case on real processes, which failed only in some runs, passes too.
+
+**Cost.** None is known.

@@ -3,6 +3,7 @@
 import base64
 import contextlib
 import os
+import shutil
 import subprocess
 
 import pytest
@@ -77,3 +78,30 @@ def test_a_load_from_a_pipe_gets_its_lost_copies_back_while_it_runs(start_cluste
     job = cluster.shuffle("piped", "--seed=1")
     same = cluster.run("cat", job) == b"".join(reference.shuffle(records, "1"))
     assert same
+
+
+def test_a_holder_that_is_back_at_once_with_an_old_disk_gets_its_copies_again(start_cluster):
+    cluster = start_cluster(workers=4, coordinators=1)
+    with idle_load(cluster) as load:
+        cluster.workers[0].kill()
+        for folder in cluster.workers[0].dir.glob("blobs/*"):
+            shutil.rmtree(folder)
+        cluster.up()
+        wait_until(lambda: fewest_copies(cluster) >= 3, "all are back")
+        _, said = load.communicate()
+    assert load.returncode == 0, said
+
+
+def test_a_load_gives_back_the_copies_that_it_made_for_a_paused_holder(start_cluster):
+    def lacks_copies(name):
+        return len([one for one in holders(cluster, name) if one != paused]) < 3
+
+    cluster = start_cluster(workers=4, coordinators=1)
+    paused = cluster.workers[0]
+    with idle_load(cluster) as load:
+        paused.pause()
+        wait_until(lambda: not any(map(lacks_copies, names(cluster))), "others have its copies")
+        paused.resume()
+        wait_until(lambda: set(whole_blocks(cluster)) == names(cluster), "each block has three")
+        _, said = load.communicate()
+    assert (load.returncode, fewest_copies(cluster)) == (0, 3), said

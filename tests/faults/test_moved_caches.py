@@ -1,7 +1,10 @@
 """A cache whose files move, beside restarts, restores and its own removal."""
 
+import shutil
+from pathlib import Path
+
 import pytest
-from last_copies import assert_epoch, empty, problems, shuffle_and_check
+from last_copies import assert_epoch, blocks, empty, problems, shuffle_and_check
 from restoring import lose_metadata
 
 from harness import wait_until, write_records
@@ -62,4 +65,28 @@ def test_the_same_bytes_at_the_old_path_bring_a_removed_caches_epoch_back(cached
     cluster.run("dataset", "rm", "data")
     write_records(tmp_path / "old" / "a.txt", RECORDS)  # As a restore of the file server does.
     empty(cluster, cluster.workers)
+    assert_epoch(cluster, job, 1, RECORDS)
+
+
+def test_a_backup_from_before_its_last_part_loses_no_cache(start_cluster, tmp_path):
+    def restore(backup):
+        lose_metadata(cluster)
+        cluster.run("restore", tmp_path / backup)
+
+    cluster = start_cluster(coordinators=1)
+    cluster.run("dataset", "add", "other", write_records(tmp_path / "o.txt", [b"o\n"]), "--cache")
+    (document,) = cluster.coordinators[0].dir.glob("blobs/*/d-*")
+    for part, records in enumerate([RECORDS[:9000], RECORDS[9000:]]):
+        cluster.run("backup", tmp_path / f"{part}-parts.json")
+        file = write_records(tmp_path / f"{part}.txt", records)
+        cluster.run("dataset", "add", "data", file, "--cache", f"--part={part}/2")
+    job = cluster.shuffle("data", "--seed=1")
+    cluster.run("backup", tmp_path / "newest.json")
+    for worker in cluster.workers:
+        worker.wipe()
+    restore("1-parts.json")
+    wait_until(lambda: len(blocks(cluster.workers)) >= 2, "the first part is back")
+    stray = Path(shutil.copy(document, document.with_name("d-0")))
+    wait_until(lambda: not stray.exists(), "the shelf has deleted its strays")
+    restore("newest.json")
     assert_epoch(cluster, job, 1, RECORDS)

@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import zlib
 
 import pytest
 from format_files import tar, zstd
@@ -214,3 +215,18 @@ def test_a_damaged_document_on_a_shelf_is_replaced(start_cluster, tmp_path):
             return path.read_bytes() == right
 
     wait_until(is_whole, "the document is whole again")
+
+
+@pytest.mark.parametrize("flag", ["--in-place", "--cache"])
+def test_other_records_with_the_same_crc_are_refused(start_cluster, tmp_path, flag):
+    def write(mark):
+        payloads = [b"%s%011d" % (mark, number) for number in range(5000)]
+        records = [one + zlib.crc32(one).to_bytes(4, "little") for one in payloads]
+        return write_records(tmp_path / "a.bin", records)
+
+    cluster = start_cluster(workers=1, coordinators=1)
+    cluster.run("dataset", "add", "data", write(b"a"), "--format=fixed:16", flag)
+    write(b"b")
+    empty(cluster, cluster.workers)
+    for flags in [["--repeat=0.5"], ["--repeat=0.01"], []]:
+        assert "a.bin" in cluster.fail("submit", "data", "--seed=1", "--wait", *flags)

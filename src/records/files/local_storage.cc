@@ -34,8 +34,7 @@ class RegularReader final : public FileReader {
 
   void CheckUnchanged() override {
     const pb::InputFile now = posix::Describe(file_.path(), fd_.Status());
-    const bool has_its_time = file_.version().empty() || now.version() == file_.version();
-    if (now.size() == file_.size() && has_its_time) return;
+    if (now.size() == file_.size() && now.version() == file_.version()) return;
     throw Error(ErrorKind::kInvalid,
                 "{}: the file has changed since it was listed: it had {} bytes and the time {}, "
                 "and has {} bytes and the time {}",

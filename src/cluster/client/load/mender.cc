@@ -1,6 +1,8 @@
 #include "cluster/client/load/mender.h"
 
 #include <algorithm>
+#include <optional>
+#include <span>
 #include <utility>
 
 #include "cluster/protocol/ids.h"
@@ -11,6 +13,15 @@ namespace eshuf {
 namespace {
 
 constexpr size_t kRepairsAtOnce = 64;
+constexpr size_t kChecksAtOnce = 4;  // All may read from one disk.
+constexpr size_t kNamesInATrim = 64;
+constexpr Duration kChoreTimeMax = 6s;  // Lost copies wait meanwhile. The next round goes on.
+
+void DropHolder(pb::LoadedBlock& loaded, int index) {
+  auto& holders = *loaded.mutable_block()->mutable_blob()->mutable_holders();
+  holders.erase(holders.begin() + index);
+  loaded.mutable_receipts()->DeleteSubrange(index, 1);
+}
 
 }  // namespace
 
@@ -26,24 +37,69 @@ Task<> Mender::LoadAndRest(Task<> load) {
   const Semaphore::Permit last = co_await rounds_.Acquire();
 }
 
-// A holder is given up once two grants in a row lack it, so a restart costs no copies.
+// A holder is replaced once two grants in a row lack it, so a restart costs no copies. It stays
+// listed, and when it is back the copy that was made in its place is deleted.
 Task<> Mender::KeepMending() {
+  Host& host = session_->host();
+  const Duration period = MendingPeriod(session_->request().parts());
   for (std::set<const pb::LoadedBlock*> before;;) {
-    co_await session_->host().Sleep(MendingPeriod(session_->request().parts()));
+    co_await host.Sleep(period);
     session_->Complain();  // So that the next round has a new grant, even if the pipe is idle.
-    std::vector<pb::LoadedBlock*> blobs = BlobsOfAbsentHolders();
+    std::vector<pb::LoadedBlock*> blobs = BlobsThat(&Mender::LacksCopies);
     const auto earlier = std::exchange(before, {blobs.begin(), blobs.end()});
     std::erase_if(blobs, [&](const pb::LoadedBlock* one) { return !earlier.contains(one); });
-    if (blobs.empty() || !session_->grant().waits_for().empty()) continue;
-    const Semaphore::Permit round = co_await rounds_.Acquire();
-    co_await part_->leftovers.Find(*session_);
-    co_await ForEach(session_->host(), blobs.size(), kRepairsAtOnce,
-                     [&](size_t index) { return TryToMend(*blobs[index]); });
+    if (!blobs.empty() && session_->grant().waits_for().empty()) {
+      const Semaphore::Permit round = co_await rounds_.Acquire();
+      co_await part_->leftovers.Find(*session_);
+      co_await ForEach(host, blobs.size(), kRepairsAtOnce,
+                       [&](size_t index) { return TryToMend(*blobs[index]); });
+    }
+    co_await Race(host, RenewReceipts(), host.Sleep(kChoreTimeMax));
+    (void)co_await Try(Race(host, GiveBackSurplus(), host.Sleep(kChoreTimeMax)));
+  }
+}
+
+Task<> Mender::RenewReceipts() {
+  const std::vector<pb::LoadedBlock*> blobs = BlobsThat(&Mender::HasStaleReceipt);
+  co_await ForEach(session_->host(), blobs.size(), kChecksAtOnce,
+                   [&](size_t index) { return part_->sender.RenewReceipts(*blobs[index]); });
+}
+
+Task<> Mender::GiveBackSurplus() {
+  const Placer& placer = session_->placer();
+  for (pb::LoadedBlock* const loaded : BlobsThat(&Mender::HasSurplus)) {
+    while (const std::optional<int> index = placer.SurplusHolder(loaded->block().blob())) {
+      surplus_[WorkerId(loaded->block().blob().holders(*index))].push_back(loaded);
+      DropHolder(*loaded, *index);
+    }
+  }
+  auto next = surplus_.begin();
+  co_await ForEach(session_->host(), surplus_.size(), kChecksAtOnce, [&](size_t) {
+    auto& [worker, blobs] = *next++;
+    return Delete(worker, blobs);
+  });
+  std::erase_if(surplus_, [](const auto& one) { return one.second.empty(); });
+}
+
+// What fails is left in `blobs`.
+Task<> Mender::Delete(WorkerId worker, std::vector<const pb::LoadedBlock*>& blobs) {
+  std::erase_if(blobs, [&](const pb::LoadedBlock* one) {
+    return std::ranges::count(HoldersOf(one->block().blob()), worker) > 0;
+  });
+  while (!blobs.empty() && session_->placer().IsOffered(worker)) {
+    pb::TrimRequest request;
+    request.set_worker(worker);
+    request.set_permit((co_await session_->Trim(request)).permit());
+    const size_t left = blobs.size() - std::min(blobs.size(), kNamesInATrim);
+    for (const pb::LoadedBlock* const one : std::span(blobs).subspan(left))
+      request.add_names(one->block().blob().name());
+    if (!(co_await Try(session_->Trim(request))).ok()) co_return;
+    blobs.resize(left);
   }
 }
 
 Task<> Mender::MendAll() {
-  if (!BlobsOfAbsentHolders().empty()) co_await part_->leftovers.Find(*session_);
+  if (!BlobsThat(&Mender::LacksCopies).empty()) co_await part_->leftovers.Find(*session_);
   std::set<size_t> to_read_again;
   co_await ForEach(session_->host(), part_->units.size(), kRepairsAtOnce,
                    [&](size_t unit) { return MendUnit(unit, to_read_again); });
@@ -58,13 +114,26 @@ void Mender::NoteRefusal(const pb::SealReply& reply) {
   for (const pb::Blob& blob : reply.doubted()) doubted_[blob.name()] = blob;
 }
 
-std::vector<pb::LoadedBlock*> Mender::BlobsOfAbsentHolders() const {
+bool Mender::LacksCopies(const pb::LoadedBlock& loaded) const {
+  return part_->sender.LacksCopies(loaded.block().blob());
+}
+
+bool Mender::HasStaleReceipt(const pb::LoadedBlock& loaded) const {
+  for (int index = 0; index < loaded.receipts_size(); ++index) {
+    if (session_->placer().IsStale(loaded, index)) return true;
+  }
+  return false;
+}
+
+bool Mender::HasSurplus(const pb::LoadedBlock& loaded) const {
+  return session_->placer().SurplusHolder(loaded.block().blob()) && !HasStaleReceipt(loaded);
+}
+
+std::vector<pb::LoadedBlock*> Mender::BlobsThat(Test test) const {
   std::vector<pb::LoadedBlock*> blobs;
-  const auto is_offered = [this](WorkerId holder) { return session_->placer().IsOffered(holder); };
   const auto note = [&](pb::LoadedBlock& loaded) {
-    if (loaded.block().has_in_place() || part_->sender.IsStoring(loaded)) return;
-    if (!std::ranges::all_of(HoldersOf(loaded.block().blob()), is_offered))
-      blobs.push_back(&loaded);
+    if (loaded.block().blob().holders().empty() || part_->sender.IsStoring(loaded)) return;
+    if ((this->*test)(loaded)) blobs.push_back(&loaded);
   };
   for (LoadedUnit& unit : part_->units) std::ranges::for_each(*unit.list.mutable_blocks(), note);
   if (part_->keys) std::ranges::for_each(part_->keys->stored(), note);
@@ -96,21 +165,19 @@ Task<> Mender::Mend(pb::LoadedBlock& loaded, bool repeatable) {
 
 // What fails is tried again, and can fail the load only at its end.
 Task<> Mender::TryToMend(pb::LoadedBlock& loaded) {
-  if (!is_loaded_) (void)co_await Try(CopyFromPresentHolders(loaded));
+  if (!is_loaded_) (void)co_await Try(part_->sender.TryToReplicate(loaded));
 }
 
 // The blob stays as it was unless it gets all its copies.
 Task<bool> Mender::CopyFromPresentHolders(pb::LoadedBlock& loaded) {
   pb::LoadedBlock mended = loaded;
-  auto& holders = *mended.mutable_block()->mutable_blob()->mutable_holders();
+  const auto& holders = mended.block().blob().holders();
   const auto doubted = doubted_.find(mended.block().blob().name());
   for (int index = holders.size() - 1; index >= 0; --index) {
     const WorkerId holder(holders[index]);
     const bool counts =
         doubted == doubted_.end() || std::ranges::count(doubted->second.holders(), holder) == 0;
-    if (counts && session_->placer().IsPresent(holder)) continue;
-    holders.erase(holders.begin() + index);
-    mended.mutable_receipts()->DeleteSubrange(index, 1);
+    if (!counts || !session_->placer().IsPresent(holder)) DropHolder(mended, index);
   }
   if (!co_await part_->sender.Replicate(mended)) co_return false;
   loaded = std::move(mended);

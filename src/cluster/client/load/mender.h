@@ -30,9 +30,17 @@ class Mender {
   void NoteRefusal(const pb::SealReply& reply);
 
  private:
+  using Test = bool (Mender::*)(const pb::LoadedBlock&) const;
+
   Task<> LoadAndRest(Task<> load);
   Task<> KeepMending();
-  [[nodiscard]] std::vector<pb::LoadedBlock*> BlobsOfAbsentHolders() const;
+  Task<> RenewReceipts();
+  Task<> GiveBackSurplus();
+  Task<> Delete(WorkerId worker, std::vector<const pb::LoadedBlock*>& blobs);
+  [[nodiscard]] bool LacksCopies(const pb::LoadedBlock& loaded) const;
+  [[nodiscard]] bool HasStaleReceipt(const pb::LoadedBlock& loaded) const;
+  [[nodiscard]] bool HasSurplus(const pb::LoadedBlock& loaded) const;
+  [[nodiscard]] std::vector<pb::LoadedBlock*> BlobsThat(Test test) const;  // Of the stored ones.
   Task<> MendUnit(size_t unit, std::set<size_t>& to_read_again);
   Task<> Mend(pb::LoadedBlock& loaded, bool repeatable);
   Task<> TryToMend(pb::LoadedBlock& loaded);
@@ -43,6 +51,7 @@ class Mender {
   UnitLoader* loader_;
   std::map<std::string, pb::Blob> doubted_;  // As in the last SealReply. So is the next.
   std::set<std::string> lost_;
+  std::map<WorkerId, std::vector<const pb::LoadedBlock*>> surplus_;  // Dropped, and to be deleted.
   Semaphore rounds_{1};
   bool is_loaded_ = false;
 };

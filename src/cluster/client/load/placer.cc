@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "cluster/protocol/load_proofs.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
 
@@ -112,6 +113,12 @@ void Placer::Settle(const Choice& choice, const Result<>& outcome) {
   worker.shunned_until = host_->Now() + (kShunMax / (32 >> std::min(worker.failures++, 5)));
 }
 
+bool Placer::IsStale(const pb::LoadedBlock& loaded, int holder_index) const {
+  const Worker& worker = workers_.at(WorkerId(loaded.block().blob().holders(holder_index)));
+  return worker.offered &&
+         worker.listed.state() != LoadProofs::StateIn(loaded.receipts(holder_index));
+}
+
 void Placer::ForgetSilences() {
   for (auto& [id, worker] : workers_) worker.silent = false;
 }
@@ -145,6 +152,27 @@ std::set<std::string_view> Placer::MachinesOf(const pb::Blob& blob) const {
       machines.insert(worker.listed.machine());
   }
   return machines;
+}
+
+size_t Placer::RacksOf(const pb::Blob& blob) const {
+  std::set<uint64_t> racks;
+  for (const WorkerId holder : HoldersOf(blob)) {
+    if (IsOffered(holder)) racks.insert(workers_.at(holder).location.rack);
+  }
+  return racks.size();
+}
+
+std::optional<int> Placer::SurplusHolder(const pb::Blob& blob) const {
+  if (std::cmp_less_equal(blob.holders_size(), copies_)) return std::nullopt;
+  for (int index = blob.holders_size() - 1; index >= 0; --index) {
+    pb::Blob rest = blob;
+    rest.mutable_holders()->erase(rest.holders().begin() + index);
+    if (IsOffered(WorkerId(blob.holders(index))) && MachinesOf(rest).size() >= copies_ &&
+        RacksOf(rest) >= std::min<size_t>(RacksOf(blob), copies_)) {
+      return index;
+    }
+  }
+  return std::nullopt;
 }
 
 // After a failure, and then until one call at a time has succeeded.

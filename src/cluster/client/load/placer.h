@@ -66,6 +66,9 @@ class Placer {
     return workers_.at(worker).listed.address();
   }
 
+  // Whether that holder is offered, but may have lost the copy since it gave its receipt.
+  [[nodiscard]] bool IsStale(const pb::LoadedBlock& loaded, int holder_index) const;
+
   void ForgetSilences();
 
   // Whether the other workers that are offered are on too few machines for so many copies.
@@ -73,6 +76,9 @@ class Placer {
 
   // The machines of those holders that are offered now.
   [[nodiscard]] std::set<std::string_view> MachinesOf(const pb::Blob& blob) const;
+
+  // The index of the last offered holder without which enough machines and racks are left.
+  [[nodiscard]] std::optional<int> SurplusHolder(const pb::Blob& blob) const;
 
   // Those of the blob's holders that any grant has named.
   [[nodiscard]] std::vector<pb::Peer> Holders(const pb::Blob& blob) const;
@@ -94,6 +100,7 @@ class Placer {
 
   Worker* Place(std::span<const Location> holders, size_t hop,
                 const std::function<bool(const Worker&)>& fits);
+  [[nodiscard]] size_t RacksOf(const pb::Blob& blob) const;
   [[nodiscard]] bool IsShunned(const Worker& worker) const;
   static void Give(Worker& worker, size_t hop, int64_t bytes);
 

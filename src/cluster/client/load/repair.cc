@@ -15,6 +15,7 @@ namespace {
 
 constexpr uint64_t kWindowBytesMax = 2 * kGiB;
 constexpr size_t kReadersMax = 8;
+constexpr size_t kCopiesAtOnce = 16;
 
 }  // namespace
 
@@ -102,7 +103,7 @@ Task<size_t> PartRepair::Finish(google::protobuf::RepeatedPtrField<pb::DatasetFi
     if (part_->keys) {
       remade_.mutable_keys()->Assign(part_->keys->stored().begin(), part_->keys->stored().end());
     }
-    const pb::RepairReply lost = co_await Ask(remade_);
+    const pb::RepairReply lost = co_await Record();
     remade_.clear_blocks();
     if (lost.blocks().empty() && !lost.keys()) co_return blocks_sent_;
     if (lost.keys() || !source_->repeatable()) {
@@ -111,6 +112,25 @@ Task<size_t> PartRepair::Finish(google::protobuf::RepeatedPtrField<pb::DatasetFi
     if (sent) setbacks.Note(Error(ErrorKind::kUnavailable, "the workers lose what they are sent"));
     co_await RemakeAll(lost);
   }
+}
+
+Task<pb::RepairReply> PartRepair::Record() {
+  UploadSession& session = part_->session;
+  for (Setbacks setbacks(session);; co_await session.host().Sleep(500ms)) {
+    const pb::RepairReply reply = co_await Ask(remade_);
+    if (!reply.copies_missing()) co_return reply;
+    setbacks.Note(
+        Error(ErrorKind::kUnavailable, "workers that were sent blocks are gone, or are leaving"));
+    co_await session.Renew();
+    auto next = remade_.mutable_blocks()->begin();
+    co_await ForEach(session.host(), remade_.blocks_size(), kCopiesAtOnce,
+                     [&](size_t) { return ReplaceCopies(*next++); });
+  }
+}
+
+Task<> PartRepair::ReplaceCopies(pb::LoadedBlock& loaded) {
+  co_await part_->sender.RenewReceipts(loaded);
+  co_await part_->sender.Replicate(loaded);
 }
 
 Task<pb::RepairReply> PartRepair::Ask(const pb::BlockList& mended) {

@@ -33,6 +33,8 @@ class PartRepair {
  private:
   class Reader;
 
+  Task<pb::RepairReply> Record();  // What has been sent, with all its copies.
+  Task<> ReplaceCopies(pb::LoadedBlock& loaded);
   Task<pb::RepairReply> Ask(const pb::BlockList& mended);
   Task<> RemakeAll(const pb::RepairReply& lost);
   Task<> RemakeFrom(size_t unit, std::vector<pb::LostBlock> blocks,

@@ -151,26 +151,60 @@ Task<bool> BlockSender::Replicate(pb::LoadedBlock& loaded) {
   co_return bytes.ok();
 }
 
+Task<> BlockSender::TryToReplicate(pb::LoadedBlock& loaded) {
+  co_await AdoptLeftovers(loaded);
+  for (Setbacks setbacks(*session_); LacksCopies(loaded.block().blob()) && !setbacks.any();) {
+    const std::optional<Placer::Choice> choice = session_->placer().Choose(loaded.block().blob());
+    if (!choice) co_return;
+    co_await TryWorker(*choice, loaded, {}, setbacks);
+  }
+}
+
+Task<> BlockSender::RenewReceipts(pb::LoadedBlock& loaded) {
+  for (int index = 0; index < loaded.receipts_size(); ++index) {
+    if (!session_->placer().IsStale(loaded, index)) continue;
+    const WorkerId holder(loaded.block().blob().holders(index));
+    pb::Receipt receipt;
+    if ((co_await Try(Call(holder, loaded.block(), {}, kCallPatience, receipt))).ok())
+      loaded.set_receipts(index, receipt.signature());
+  }
+}
+
+// The latest copy first, since it may be in the page cache, and those of absent holders last.
+std::vector<WorkerId> BlockSender::SourcesOf(const pb::Blob& blob) const {
+  std::vector<WorkerId> sources;
+  for (const bool offered : {true, false}) {
+    for (const WorkerId holder : HoldersOf(blob) | std::views::reverse) {
+      if (session_->placer().IsOffered(holder) == offered) sources.push_back(holder);
+    }
+  }
+  return sources;
+}
+
 bool BlockSender::LacksCopies(const pb::Blob& blob) const {
   return session_->placer().MachinesOf(blob).size() < session_->grant().copies();
 }
 
 Task<> BlockSender::TryNextWorker(pb::LoadedBlock& loaded, BlobBytes bytes, Setbacks& setbacks) {
+  const std::optional<Placer::Choice> choice = co_await setbacks.Choose(loaded.block().blob());
+  if (choice) co_await TryWorker(*choice, loaded, bytes, setbacks);
+}
+
+Task<> BlockSender::TryWorker(Placer::Choice choice, pb::LoadedBlock& loaded, BlobBytes bytes,
+                              Setbacks& setbacks) {
   const pb::Blob& blob = loaded.block().blob();
-  const std::optional<Placer::Choice> choice = co_await setbacks.Choose(blob);
-  if (!choice) co_return;
   Host& host = session_->host();
-  const WorkerId source(blob.holders().empty() ? 0 : *blob.holders().rbegin());
-  const Link link = std::minmax(source, choice->worker);
+  const WorkerId source = blob.holders().empty() ? WorkerId(0) : SourcesOf(blob).front();
+  const Link link = std::minmax(source, choice.worker);
   std::erase_if(failed_links_,
                 [&](const auto& one) { return one.second + kLinkRest < host.Now(); });
   // After a failure the holders are suspects too, so the bytes go straight to the next worker.
   if (!blob.holders().empty() && !setbacks.any() && !failed_links_.contains(link)) bytes = {};
-  const Result<> added = co_await Try(AddCopy(*choice, loaded, bytes, setbacks));
-  session_->placer().Settle(*choice, added);
+  const Result<> added = co_await Try(AddCopy(choice, loaded, bytes, setbacks));
+  session_->placer().Settle(choice, added);
   if (added.ok()) co_return setbacks.NoteProgress();
   if (bytes.empty()) failed_links_[link] = host.Now();
-  setbacks.Note(added.error(), choice->worker);
+  setbacks.Note(added.error(), choice.worker);
 }
 
 Task<> BlockSender::AddCopy(Placer::Choice choice, pb::LoadedBlock& loaded, BlobBytes bytes,
@@ -215,8 +249,8 @@ Task<> BlockSender::Call(WorkerId worker, const pb::Block& block, BlobBytes byte
   copy.set_last_copy(store.last_copy());
   store.set_record_bytes(DecodedDigestOf(block).bytes());
   copy.set_record_bytes(store.record_bytes());
-  for (const WorkerId holder : HoldersOf(blob) | std::views::reverse) {
-    *copy.add_sources() = placer.Address(holder);
+  for (const WorkerId holder : SourcesOf(blob)) {
+    if (holder != worker) *copy.add_sources() = placer.Address(holder);
   }
   const Message& request = bytes.empty() ? static_cast<const Message&>(copy) : store;
   pb::Receipt answer;  // Its own, since a second call may end at the same time.

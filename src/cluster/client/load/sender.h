@@ -77,6 +77,13 @@ class BlockSender {
   // For bytes that only the holders have. False if none of them seems able to give a copy.
   Task<bool> Replicate(pb::LoadedBlock& loaded);
 
+  // The next two are for a load that will try again. They keep what they achieve, and give up soon.
+  Task<> TryToReplicate(pb::LoadedBlock& loaded);
+
+  // Has each stale holder check its copy, fetch it again if need be, and sign for it.
+  Task<> RenewReceipts(pb::LoadedBlock& loaded);
+
+  [[nodiscard]] bool LacksCopies(const pb::Blob& blob) const;
   [[nodiscard]] bool IsStoring(const pb::LoadedBlock& loaded) const {
     return storing_.contains(&loaded);
   }
@@ -84,10 +91,12 @@ class BlockSender {
  private:
   using Link = std::pair<WorkerId, WorkerId>;  // In order of id.
 
-  [[nodiscard]] bool LacksCopies(const pb::Blob& blob) const;
   Task<> AdoptLeftovers(pb::LoadedBlock& loaded);
   Task<> Finish(pb::LoadedBlock& loaded, BlobBytes bytes, Setbacks& setbacks);
   Task<> TryNextWorker(pb::LoadedBlock& loaded, BlobBytes bytes, Setbacks& setbacks);
+  Task<> TryWorker(Placer::Choice choice, pb::LoadedBlock& loaded, BlobBytes bytes,
+                   Setbacks& setbacks);
+  [[nodiscard]] std::vector<WorkerId> SourcesOf(const pb::Blob& blob) const;
   Task<> AddCopy(Placer::Choice choice, pb::LoadedBlock& loaded, BlobBytes bytes,
                  const Setbacks& setbacks);
   Task<> Call(WorkerId worker, const pb::Block& block, BlobBytes bytes, Duration patience,

@@ -117,6 +117,13 @@ Task<std::string> UploadSession::ProposeDictionary(const std::string& dictionary
   co_return first.dictionary();
 }
 
+Task<pb::TrimRequest> UploadSession::Trim(pb::TrimRequest request) {
+  *request.mutable_upload() = request_;
+  pb::TrimRequest reply;
+  co_await Post("/v1/uploads/trim", request, reply, kGrantPatience);
+  co_return reply;
+}
+
 Task<pb::SealReply> UploadSession::Seal(const pb::PartSummary& part, const pb::LoadedBlock& list) {
   pb::SealRequest request;
   *request.mutable_upload() = request_;

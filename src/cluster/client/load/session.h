@@ -53,6 +53,9 @@ class UploadSession {
   // The first dictionary that any part of the upload has proposed.
   Task<std::string> ProposeDictionary(const std::string& dictionary);
 
+  // Fills in the request's upload.
+  Task<pb::TrimRequest> Trim(pb::TrimRequest request);
+
   Task<pb::SealReply> Seal(const pb::PartSummary& part, const pb::LoadedBlock& list);
 
   // Fills in the request's upload.

@@ -58,7 +58,7 @@ class ShelfKeeper {
       held.erase(owner);
       const Result<> completed = co_await Try(Complete(of_owner, others, scrubs));
       is_full |= completed.Is(ErrorKind::kExhausted);
-      if (!completed.ok()) continue;
+      if (!completed.ok() || of_owner.is_upload) continue;
       for (const std::string& name : others) co_await Expire({owner, name}, strays);
     }
     strays_ = std::move(strays);
@@ -74,6 +74,7 @@ class ShelfKeeper {
   struct Wanted {
     std::vector<pb::Blob> documents;
     bool with_keys = false;
+    bool is_upload = false;
   };
 
   // Those of one owner's documents.
@@ -102,6 +103,7 @@ class ShelfKeeper {
     for (const OwnerId upload : uploads) {
       for (const pb::PartRecord& part : co_await catalog_->datasets.Parts(upload)) {
         add(part.contents());
+        wanted[upload].is_upload = true;
       }
     }
     if (!any_source) co_return wanted;

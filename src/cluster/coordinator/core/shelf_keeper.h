@@ -10,7 +10,8 @@ namespace eshuf {
 bool AreKeysShelved(const pb::DatasetContents& contents);
 
 // Runs until cancelled. It deletes nothing of an owner that the metadata does not know, and no old
-// document before the shelf has the new one.
+// document before the shelf has the new one. Nor does it delete anything of an upload, whose later
+// parts the metadata may have forgotten.
 Task<> KeepShelf(CoordinatorContext& coordinator);
 
 }  // namespace eshuf

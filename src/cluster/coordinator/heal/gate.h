@@ -1,6 +1,6 @@
 // The one way in which a blob of a live owner is deleted: copies that healing has replaced or that
 // are spoiled, old documents, segments that lost a race or whose job gave way, and blocks of loads
-// that failed.
+// that failed. Only a running load gives back its own surplus, through api/load/trim.h.
 //
 // Nothing goes on the word of the metadata store alone, which may be old, or of a survey that this
 // coordinator took before a pause. The workers first give permits

@@ -47,8 +47,13 @@ class LoadService {
       RequireSigned(source.signature(), proofs.Address(source.peer()), "address");
       sources.push_back(source.peer());
     }
-    const std::shared_ptr<void> room = co_await room_.Take(request.blob().size());
-    co_await FetchBlob(*worker_, request.blob(), std::move(sources), caller.channel);
+    const Result<std::shared_ptr<void>> room = co_await Try(room_.Take(request.blob().size()));
+    const auto confirm = [&] { worker_->blobs.Confirm(request.blob()); };  // That needs no room.
+    if (room.ok()) {
+      co_await FetchBlob(*worker_, request.blob(), std::move(sources), caller.channel);
+    } else if (!(co_await Try(worker_->host.Offload(confirm))).ok()) {
+      throw Error(room.error());
+    }
     if (request.last_copy()) co_await Evict(request.blob());
     co_await SendReceipt(request.blob(), caller);
   }

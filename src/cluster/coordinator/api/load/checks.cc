@@ -68,7 +68,8 @@ Duration PatienceFor(const Roster& roster, uint32_t copies) {
   return roster.MachinesWritable() == copies ? kIfIrreplaceable : 0s;
 }
 
-// Of a block, or of keys.
+}  // namespace
+
 std::optional<uint32_t> PartOf(std::string_view name) {
   constexpr std::string_view kKeys = "keys-";
   if (!name.starts_with(kBlockNamePrefix)) return std::nullopt;
@@ -76,8 +77,6 @@ std::optional<uint32_t> PartOf(std::string_view name) {
   if (name.starts_with(kKeys)) name.remove_prefix(kKeys.size());
   return ParseWholeNumber<uint32_t>(name.substr(0, name.find('-')));
 }
-
-}  // namespace
 
 void PartJoiner::Add(const pb::PartRecord& part, const PackedDataset& piece) {
   const auto note = [&](uint64_t identity, std::string_view what) {

@@ -23,6 +23,9 @@ namespace eshuf {
 inline constexpr std::string_view kOwnFiles =
     "--part does not divide the input, so give each part its own files";
 
+// By the name of a block, or of keys.
+std::optional<uint32_t> PartOf(std::string_view name);
+
 // The parts of an upload, which it is given in order, as one dataset.
 class PartJoiner {
  public:

@@ -105,6 +105,11 @@ void RequireSameRecords(const pb::Block& lost, const pb::Block& sent) {
   throw Error(ErrorKind::kInvalid, "{} is not the block that was lost", sent.blob().name());
 }
 
+bool HasMoreCopies(const pb::Block& sent, const pb::Block& listed, size_t readable) {
+  return sent.blob().name() == listed.blob().name() &&
+         std::cmp_greater(sent.blob().holders_size(), readable);
+}
+
 void MendBlock(pb::Block& block, const pb::Block& sent, pb::Dataset& rest) {
   RequireSameRecords(block, sent);
   if (sent.blob().name() == block.blob().name()) {
@@ -162,7 +167,8 @@ PackedDataset MendedDocument(const PackedDataset& document, PartPlace place,
     const std::vector<WorkerId> holders = standing.holders(before.blob());
     const auto is_listed = [&](WorkerId worker) { return Lists(before.blob(), worker); };
     const auto again = sent.find(StemOf(before.blob().name()));
-    if (again != sent.end() && holders.empty()) {
+    if (again != sent.end() &&
+        (holders.empty() || HasMoreCopies(*again->second, before, holders.size()))) {
       MendBlock(block, *again->second, rest);
     } else if (std::ranges::none_of(holders, is_listed)) {
       AddHolders(*block.mutable_blob(), holders);

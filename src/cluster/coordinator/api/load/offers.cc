@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/protocol/load_proofs.h"
+#include "cluster/protocol/worker_state.h"
 
 namespace eshuf {
 namespace {
@@ -15,8 +16,9 @@ std::string WorkerOffers::Complete(pb::UploadGrant grant, uint64_t known) {
   const Roster& roster = coordinator_->fleet.roster;
   // A disk that stalls may only be slow, so a load that needs it still tries it.
   const bool with_failing_disks = roster.MachinesWritable() < grant.copies();
-  const uint64_t mark =
-      (roster.MarkOfUsable() + (4 * grant.upload()) + (with_failing_disks ? 2 : 0)) | 1;
+  uint64_t mark = roster.MarkOfUsable() + (with_failing_disks ? 2 : 0);
+  for (const Member* member : roster.Usable()) mark += 4 * StateOf(member->heartbeat);
+  mark |= 1;
   grant.set_workers_mark(mark);
   std::string bytes = grant.SerializeAsString();
   if (mark != known) bytes += FieldsOf(mark, OwnerId(grant.upload()), with_failing_disks);
@@ -24,7 +26,8 @@ std::string WorkerOffers::Complete(pb::UploadGrant grant, uint64_t known) {
 }
 
 const std::string& WorkerOffers::FieldsOf(uint64_t mark, OwnerId upload, bool with_failing_disks) {
-  const auto kept = std::ranges::find(latest_, mark, &Offer::mark);
+  const auto kept = std::ranges::find_if(
+      latest_, [&](const Offer& one) { return one.mark == mark && one.upload == upload; });
   if (kept != latest_.end()) return kept->fields;
   const LoadProofs proofs(coordinator_->options.secret, upload);
   pb::UploadGrant grant;
@@ -36,12 +39,13 @@ const std::string& WorkerOffers::FieldsOf(uint64_t mark, OwnerId upload, bool wi
     pb::UploadGrant::Worker& worker = *grant.add_workers();
     worker.set_machine(member->machine());
     worker.set_rack(member->heartbeat.rack());
+    worker.set_state(StateOf(member->heartbeat));
     worker.set_stuck(member->stuck());
     *worker.mutable_address()->mutable_peer() = member->peer();
     worker.mutable_address()->set_signature(proofs.Address(member->peer()));
   }
   if (latest_.size() == kOffersKept) latest_.pop_front();
-  latest_.push_back({mark, grant.SerializeAsString()});
+  latest_.push_back({mark, upload, grant.SerializeAsString()});
   return latest_.back().fields;
 }
 

@@ -22,6 +22,7 @@ class WorkerOffers {
  private:
   struct Offer {
     uint64_t mark;
+    OwnerId upload;
     std::string fields;  // Of an UploadGrant.
   };
 

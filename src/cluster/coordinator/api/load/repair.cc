@@ -57,15 +57,14 @@ Task<pb::BlockList> FetchList(CoordinatorContext& coordinator, const pb::RepairR
 }
 
 // No drain waits for a repair, so that ends only once its blocks are on workers that stay.
-void RequireCopiesOfSent(const PackedDataset& document, const pb::BlockList& list,
-                         const Survey& survey, uint32_t copies) {
+bool SentLackCopies(const PackedDataset& document, const pb::BlockList& list, const Survey& survey,
+                    uint32_t copies) {
   std::set<std::string_view> sent;
   for (const pb::LoadedBlock& loaded : list.blocks()) sent.insert(loaded.block().blob().name());
-  for (const pb::Block& block : document.items()) {
-    if (!sent.contains(block.blob().name()) || survey.Of(block.blob()).good.size() >= copies)
-      continue;
-    throw Error(ErrorKind::kUnavailable, "workers that were sent blocks have left, or are leaving");
-  }
+  bool lack = false;
+  for (const pb::Block& block : document.items())
+    lack |= sent.contains(block.blob().name()) && survey.Of(block.blob()).good.size() < copies;
+  return lack;
 }
 
 }  // namespace
@@ -104,7 +103,7 @@ Task<HttpResponse> RepairPart(CoordinatorContext& coordinator, const ApiCall& ca
       const uint32_t copies = CopiesOfBlocks(coordinator, standing.cached);
       if (reply.blocks().empty() && !list.blocks().empty()) {
         co_await coordinator.host.Offload(
-            [&] { RequireCopiesOfSent(*document, list, survey, copies); });
+            [&] { reply.set_copies_missing(SentLackCopies(*document, list, survey, copies)); });
       }
       co_return ProtobufResponse(reply);
     }

@@ -11,6 +11,7 @@
 #include "cluster/coordinator/api/load/offers.h"
 #include "cluster/coordinator/api/load/parts.h"
 #include "cluster/coordinator/api/load/repair.h"
+#include "cluster/coordinator/api/load/trim.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/quota.h"
 #include "cluster/coordinator/cleanup/uploads.h"
@@ -166,6 +167,7 @@ Task<> ServeLoadApi(CoordinatorContext& coordinator) {
   });
   coordinator.router.Add("POST", "/v1/uploads/dictionary", Access::kWrite, coordinator,
                          ProposeDictionary);
+  coordinator.router.Add("POST", "/v1/uploads/trim", Access::kWrite, coordinator, TrimPart);
   coordinator.router.Add("POST", "/v1/uploads/seal", Access::kWrite, coordinator, SealPart);
   coordinator.router.Add("POST", "/v1/uploads/join", Access::kWrite, coordinator, JoinParts);
   coordinator.router.Add("POST", "/v1/uploads/repair", Access::kWrite, coordinator, RepairPart);

@@ -9,6 +9,7 @@
 #include <string>
 #include <utility>
 
+#include "cluster/protocol/block_builder.h"
 #include "records/files/posix_files.h"
 #include "records/files/storage.h"
 #include "records/files/watched_storage.h"
@@ -26,36 +27,50 @@ Task<> ReadFiles(Host& host, std::function<void()> read) {
   throw Error(passing ? ErrorKind::kUnavailable : ErrorKind::kInvalid, "{}", done.error().what());
 }
 
-// A file may have been written again with the same bytes, which only the checksums can tell.
-pb::InputUnit AtAnyTime(pb::InputUnit extents) {
-  for (pb::InputFile* const file : FilesAndIndexes(extents)) file->clear_version();
-  return extents;
-}
+// A block's files as they are now. They may have been written again with the same bytes.
+struct PresentFiles {
+  pb::InputUnit extents;
+  std::string rewritten;  // The first that has kept its size, and has another time.
+};
 
-// Empty if none has another time and the same size. It blocks.
-std::string FirstRewritten(pb::InputUnit& extents) {
-  for (const pb::InputFile* const file : FilesAndIndexes(extents)) {
+// It blocks. Blocks of 0.2.0 have no hash of their records' order, so their files must keep their
+// times.
+PresentFiles FindFiles(pb::InputUnit extents, bool may_be_rewritten) {
+  PresentFiles found{.extents = std::move(extents)};
+  if (!may_be_rewritten) return found;
+  for (pb::InputFile* const file : FilesAndIndexes(found.extents)) {
     const std::optional<pb::InputFile> now = StorageFor(file->path()).Stat(file->path());
-    if (now && now->size() == file->size() && now->version() != file->version())
-      return file->path();
+    if (!now || now->size() != file->size() || now->version() == file->version()) continue;
+    file->set_version(now->version());
+    if (found.rewritten.empty()) found.rewritten = file->path();
   }
-  return "";
+  return found;
 }
 
-// The block's CRC is that of all its records, followed by all their sizes.
+// The block's CRC is that of all its records, followed by all their sizes. It cannot tell records
+// apart that end in their own CRCs, so those of a rewritten file are hashed too.
 class BlockCheck {
  public:
-  explicit BlockCheck(const pb::Block& block) : block_(&block) {}
+  BlockCheck(const pb::Block& block, const PresentFiles& files) : block_(&block) {
+    if (!files.rewritten.empty()) tally_.emplace();
+  }
 
   void Add(std::string_view bytes, std::span<const uint32_t> sizes) {
     bytes_crc_ = Crc32(bytes, bytes_crc_);
     sizes_crc_ = Crc32(BytesOf(sizes), sizes_crc_);
     records_ += sizes.size();
+    if (!tally_) return;
+    for (const uint32_t size : sizes) {
+      tally_->Add(bytes.substr(0, size));
+      bytes.remove_prefix(size);
+    }
   }
 
   void Finish() const {
     const uint32_t crc = CombineCrc32(bytes_crc_, sizes_crc_, records_ * sizeof(uint32_t));
-    if (records_ == block_->digest().records() && crc == block_->blob().crc()) return;
+    if (records_ == block_->digest().records() && crc == block_->blob().crc() &&
+        (!tally_ || tally_->Message().sequence() == block_->digest().sequence()))
+      return;
     const pb::Extent& first = block_->in_place().extents(0);
     throw Error(ErrorKind::kInvalid, "{}: changed since it was added, at or after byte {}",
                 first.file().path(), first.begin());
@@ -68,15 +83,17 @@ class BlockCheck {
   uint32_t bytes_crc_ = 0;
   uint32_t sizes_crc_ = 0;
   uint64_t records_ = 0;
+  std::optional<RecordTally> tally_;
 };
 
-Task<> AddWhole(Host& host, const pb::BlockSource& source, RunMaker& maker) {
+Task<> AddWhole(Host& host, const pb::BlockSource& source, const PresentFiles& files,
+                RunMaker& maker) {
   const pb::Block& block = source.block();
   const std::span<uint32_t> sizes = maker.Hold<uint32_t>(block.digest().records());
   const std::span<char> bytes = maker.Hold<char>(block.digest().bytes());
-  BlockCheck check(block);
+  BlockCheck check(block, files);
   co_await ReadFiles(host, [&] {
-    Reread(source.format(), AtAnyTime(block.in_place()), bytes, sizes);
+    Reread(source.format(), files.extents, bytes, sizes);
     check.Add(View(bytes), sizes);
   });
   check.Finish();
@@ -86,23 +103,23 @@ Task<> AddWhole(Host& host, const pb::BlockSource& source, RunMaker& maker) {
 }
 
 // For a block that was cut for larger workers. Each batch becomes a part of the run.
-Task<> AddInBatches(Host& host, const pb::BlockSource& source, RunMaker& maker) {
+Task<> AddInBatches(Host& host, const pb::BlockSource& source, const PresentFiles& files,
+                    RunMaker& maker) {
   const pb::Block& block = source.block();
   const ReadLimits limits{.batch_bytes = maker.room() / 12,
                           .record_bytes_max = maker.room() / 4 * 3};
   // A flush frees the maker's memory but does not touch what it had held, so the reader's buffer
   // can be taken again at the same place.
   const std::span<char> buffer = maker.Hold<char>(limits.BufferBytes());
-  const pb::InputUnit extents = AtAnyTime(block.in_place());
   std::unique_ptr<UnitReader> reader;
-  BlockCheck check(block);
+  BlockCheck check(block, files);
   while (true) {
     const uint64_t first_number = source.first_number() + check.records();
     std::optional<RecordBatch> batch;
     co_await ReadFiles(host, [&] {
       if (!reader) {
-        reader = OpenUnit(source.format(), extents, limits, buffer, ExtentReader::Bounds::kExact,
-                          Compression::kNone);
+        reader = OpenUnit(source.format(), files.extents, limits, buffer,
+                          ExtentReader::Bounds::kExact, Compression::kNone);
       }
       batch = reader->Next();
       if (batch) check.Add(batch->bytes, batch->sizes);
@@ -124,15 +141,13 @@ Task<> AddInPlaceBlock(Host& host, const pb::BlockSource& source, RunMaker& make
   const pb::Digest& totals = source.block().digest();
   if (!maker.Fits(totals.records(), totals.bytes())) co_await maker.Flush();
   const bool whole = maker.Fits(totals.records(), totals.bytes());
-  Task<> add = whole ? AddWhole(host, source, maker) : AddInBatches(host, source, maker);
-  const Result<> added = co_await Try(std::move(add));
-  if (!added.Is(ErrorKind::kInvalid)) co_return added.ThrowIfFailed();
-  // Of the block's files, one with another time is the likeliest cause.
-  pb::InputUnit extents = source.block().in_place();
-  std::string rewritten;
-  (void)co_await Try(host.Offload([&] { rewritten = FirstRewritten(extents); }));
-  if (rewritten.empty()) throw Error(added.error());
-  throw Error(ErrorKind::kInvalid, "{}: the file has changed its time; {}", rewritten,
+  PresentFiles files;
+  const auto find = [&] { files = FindFiles(source.block().in_place(), totals.has_sequence()); };
+  co_await ReadFiles(host, find);
+  const Result<> added =
+      co_await Try((whole ? AddWhole : AddInBatches)(host, source, files, maker));
+  if (!added.Is(ErrorKind::kInvalid) || files.rewritten.empty()) co_return added.ThrowIfFailed();
+  throw Error(ErrorKind::kInvalid, "{}: the file has changed its time; {}", files.rewritten,
               added.error().what());
 }
 
@@ -140,10 +155,14 @@ Task<> AddInPlaceBlock(Host& host, const pb::BlockSource& source, RunMaker& make
 // nothing. Some cannot be evicted, and a file's first are the likeliest to be cached, so it begins
 // with the extent's last.
 Task<> TouchFiles(Host& host, const pb::InputUnit& extents) {
-  const Instant last = host.Now() + 2s;
   std::set<std::string> answering;  // Folders.
   std::map<std::string, Error> failing;
-  for (const pb::InputUnit unit = AtAnyTime(extents); const pb::Extent& extent : unit.extents()) {
+  PresentFiles files{.extents = extents};
+  const auto find = [&] { files = FindFiles(extents, /*may_be_rewritten=*/true); };
+  const Result<> found = co_await Try(ReadFiles(host, find));
+  if (!found.ok() && !posix::IsIoError(found.error().what())) throw Error(found.error());
+  const Instant last = host.Now() + 2s;
+  for (const pb::Extent& extent : files.extents.extents()) {
     if (host.Now() > last) break;
     if (extent.end() == 0) continue;
     const std::string folder = posix::ParentOf(extent.file().path());
