@@ -56,7 +56,7 @@ Task<> LoseAllFirstHolders(Loss loss, Cluster& cluster, ApiClient& api) {
 }
 
 TEST(LoadCopies, APipeOutlastsTheDeathOfEachHolderInTurn) {
-  const Script script = std::bind_front(LoseAllFirstHolders, Loss(Destroy));
+  const Script script = std::bind_front(LoseAllFirstHolders, static_cast<Loss>(Destroy));
   for (const uint64_t seed : {1, 2, 3})
     EXPECT_EQ(Play(seed, {.machines = 6}, script).violation, "");
 }

@@ -17,4 +17,4 @@ Files in place had the same fault, which the seeded property found as soon as it
 **What failed.** With a changed Megatron index, the error at first named only the file of tokens. Asking for each version before the first read would have doubled the requests for small objects.
 
 At first a file in place with another time was judged by its CRCs alone. A review (by a model) pointed out that records which end in their own CRC all have the same one
-(`test_other_records_with_the_same_crc_are_refused`). Its records are now hashed too. Blocks of 0.2.0 and earlier have no such hash, so their files must keep their times.
+(`test_other_records_with_the_same_crc_are_refused`). The commit still refused the job that was tried, but named no file. Its records are now hashed too. Blocks of 0.2.0 and earlier have no such hash, so their files must keep their times.
