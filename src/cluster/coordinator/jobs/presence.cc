@@ -10,6 +10,12 @@
 #include "cluster/coordinator/jobs/timing.h"
 
 namespace eshuf {
+namespace {
+
+// Of the workers that two coordinators hear.
+bool Matches(size_t workers, size_t of_other) { return of_other == 0 || 2 * workers > of_other; }
+
+}  // namespace
 
 Presence::Presence(CoordinatorContext& coordinator, Board& board, const std::string& api_address)
     : coordinator_(&coordinator), board_(&board) {
@@ -31,6 +37,7 @@ Task<pb::ProbeReply> Presence::Answer(const pb::Probe& probe) {
   reply.set_certificate_begins(coordinator_->options.certificate.begins);
   reply.set_certificate_expires(coordinator_->options.certificate.expires);
   reply.set_certificate_misnamed(coordinator_->options.certificate.misnamed);
+  reply.set_workers_live(coordinator_->fleet.roster.Usable().size());
   reply.set_ready(IsFit(self()));
   reply.set_unix_seconds(coordinator_->host.UnixSeconds());
   co_return reply;
@@ -84,18 +91,24 @@ Task<> Presence::Register(int64_t& lease) {
   MetaStore& meta = coordinator_->catalog.meta;
   if (lease == 0 || !co_await meta.RenewLease(lease))
     lease = co_await meta.GrantLease(kCoordinatorLease);
-  // Those that only stall count, or jobs would change hands whenever one wakes.
-  const auto is_heard = [](const Member& one) {
-    return (one.live || one.for_jobs.stalls) && !one.drains() && !one.replaced;
-  };
-  self_.set_workers(
-      std::ranges::count_if(coordinator_->fleet.roster.members() | std::views::values, is_heard));
+  self_.set_workers(WorkersHeard());
   const auto shown = board_->coordinators().find(self());
   if (shown != board_->coordinators().end() && shown->second->workers() == self_.workers()) {
     co_return;
   }
   co_await meta.Commit({.puts = {{keys::Of(keys::kCoordinators, self()), Encode(self_), lease}}});
   board_->Nudge();
+}
+
+// Those that only stall count, or jobs would change hands whenever one wakes. But workers that a
+// colleague goes on hearing do not stall.
+uint32_t Presence::WorkersHeard() {
+  const Roster& roster = coordinator_->fleet.roster;
+  const size_t live = roster.Usable().size();
+  const Instant now = coordinator_->host.Now();
+  const auto is_matched = [&](const auto& one) { return Matches(live, one.second.workers_live); };
+  if (std::ranges::all_of(colleagues_, is_matched)) heard_as_many_at_ = now;
+  return now - heard_as_many_at_ > kDeadAfter ? live : roster.UsableOrStalling().size();
 }
 
 // One that has been evicted must answer before it is evicted again, or two that cannot reach each
@@ -133,6 +146,7 @@ Task<bool> Presence::SeemsDead(uint64_t incarnation, Colleague& colleague) {
   if (!peer) co_return false;
   auto reply = co_await Try(
       coordinator_->fleet.rpc.Ask<pb::ProbeReply>(*peer, probe, kColleagueProbePatience));
+  colleague.workers_live = reply.ok() ? reply.value().workers_live() : 0;
   if (!reply.ok()) co_return true;
   colleague.heard = true;
   evicted_.erase(incarnation);
@@ -144,8 +158,7 @@ bool Presence::IsFit(uint64_t incarnation) const {
   const auto found = board_->coordinators().find(incarnation);
   return found != board_->coordinators().end() &&
          std::ranges::all_of(board_->coordinators(), [&found](const auto& other) {
-           return other.second->workers() == 0 ||
-                  2 * found->second->workers() > other.second->workers();
+           return Matches(found->second->workers(), other.second->workers());
          });
 }
 

@@ -54,7 +54,8 @@ class Presence {
   struct Colleague {
     explicit Colleague(Host& host) : watch(host) {}
 
-    Duration clock_offset{};  // Its Unix time less our Now().
+    Duration clock_offset{};    // Its Unix time less our Now().
+    uint32_t workers_live = 0;  // None unless it has answered the last probe.
     bool heard = false;
     bool nudged = false;
     Signal nudge;
@@ -65,6 +66,7 @@ class Presence {
   Task<pb::Empty> Look(const pb::LookAtBoard& request);
   Task<> KeepRegistered();
   Task<> Register(int64_t& lease);
+  uint32_t WorkersHeard();
   Task<> Watch(uint64_t incarnation, Colleague& colleague);
   Task<bool> SeemsDead(uint64_t incarnation, Colleague& colleague);
   Task<> Evict(uint64_t incarnation);
@@ -73,6 +75,7 @@ class Presence {
   CoordinatorContext* coordinator_;
   Board* board_;
   pb::CoordinatorRecord self_;
+  Instant heard_as_many_at_;  // As the colleagues, or over half.
   std::set<uint64_t> evicted_;
   std::map<uint64_t, Colleague> colleagues_;
 };
