@@ -76,6 +76,10 @@ class FakeNetwork final : public Network {
 
   // While it is cut, what this endpoint sends to the other waits. Cuts add up.
   void Cut(const FakeNetwork& to) { cuts_.insert(to.name_); }
+  void CutBothWays(FakeNetwork& other) {
+    Cut(other);
+    other.Cut(*this);
+  }
   void Mend(const FakeNetwork& to);
   [[nodiscard]] bool Reaches(const FakeNetwork& to) const;
 

@@ -193,8 +193,7 @@ Costs WithFeuds(size_t feuding) {
     const std::vector<Server*> workers = cluster.Workers();
     for (size_t one = 0; one < feuding; ++one) {
       for (size_t other = one + 1; other < workers.size(); other += 2) {
-        workers[one]->process.network().Cut(workers[other]->process.network());
-        workers[other]->process.network().Cut(workers[one]->process.network());
+        workers[one]->process.network().CutBothWays(workers[other]->process.network());
       }
     }
   };

@@ -90,8 +90,7 @@ void CutOffFrom(size_t others, Cluster& cluster, Server& holder) {
   std::vector<Server*> workers = cluster.Workers();
   std::erase(workers, &holder);
   for (Server* other : workers | std::views::take(others)) {
-    holder.process.network().Cut(other->process.network());
-    other->process.network().Cut(holder.process.network());
+    holder.process.network().CutBothWays(other->process.network());
   }
 }
 

@@ -305,11 +305,6 @@ Task<> DestroyMachines(Strike& strike) {
   if (kInBlackout) co_await Blackout(strike);
 }
 
-void CutBothWays(Process& one, Process& other) {
-  one.network().Cut(other.network());
-  other.network().Cut(one.network());
-}
-
 // The ailments that never pass. All work must go on without the victim.
 void StayPaused(Strike& /*strike*/, Server& victim) { ++victim.process.pauses; }
 void StaySlow(Strike& /*strike*/, Server& victim) {
@@ -323,7 +318,7 @@ void StaySmall(Strike& strike, Server& victim) {
 }
 void StayNoisy(Strike& /*strike*/, Server& victim) { victim.process.network().flip_percent += 50; }
 void StayWithoutEtcd(Strike& strike, Server& victim) {
-  CutBothWays(victim.process, strike.cluster.etcd.process);
+  victim.process.network().CutBothWays(strike.cluster.etcd.process.network());
 }
 
 template <int kPercent>
@@ -331,7 +326,7 @@ void StayCutFromWorkers(Strike& strike, Server& victim) {
   for (Machine& machine : strike.cluster.machines) {
     for (Server& worker : machine.workers) {
       if (&worker == &victim || !strike.dice.Percent(kPercent)) continue;
-      CutBothWays(victim.process, worker.process);
+      victim.process.network().CutBothWays(worker.process.network());
     }
   }
 }

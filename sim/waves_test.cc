@@ -170,8 +170,7 @@ TEST(Waves, TheOnlyWorkerThatIsLeftForAMomentDoesNotGetAllTheWork) {
 
 void CutVictimOffFrom(int others, Cluster& cluster) {
   for (Machine& machine : cluster.machines | std::views::drop(1) | std::views::take(others)) {
-    Victim(cluster).process.network().Cut(machine.workers.front().process.network());
-    machine.workers.front().process.network().Cut(Victim(cluster).process.network());
+    Victim(cluster).process.network().CutBothWays(machine.workers.front().process.network());
   }
 }
 

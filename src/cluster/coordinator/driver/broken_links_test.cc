@@ -14,20 +14,21 @@ constexpr WorkerId kB(2);
 constexpr WorkerId kC(3);
 constexpr Instant kNow;
 
+std::set<WorkerId> AvoidedAfter(WorkerId puller, WorkerId source, BrokenLinks& links) {
+  links.Note(puller, source, kNow);
+  return links.ToAvoid(kNow);
+}
+
 TEST(BrokenLinks, TheEndThatTheyShareIsAvoidedInWhicheverWayTheyFail) {
   BrokenLinks links;
-  links.Note(kB, kA, kNow);
-  EXPECT_THAT(links.ToAvoid(kNow), ElementsAre(kA));
-  links.Note(kB, kC, kNow);
-  EXPECT_THAT(links.ToAvoid(kNow), ElementsAre(kB));
+  EXPECT_THAT(AvoidedAfter(kB, kA, links), ElementsAre(kA));
+  EXPECT_THAT(AvoidedAfter(kB, kC, links), ElementsAre(kB));
 }
 
 TEST(BrokenLinks, TheChoiceBetweenTwoEndsStays) {
   BrokenLinks links;
-  links.Note(kA, kB, kNow);
-  EXPECT_THAT(links.ToAvoid(kNow), ElementsAre(kB));
-  links.Note(kB, kA, kNow);
-  EXPECT_THAT(links.ToAvoid(kNow), ElementsAre(kB));
+  EXPECT_THAT(AvoidedAfter(kA, kB, links), ElementsAre(kB));
+  EXPECT_THAT(AvoidedAfter(kB, kA, links), ElementsAre(kB));
 }
 
 TEST(BrokenLinks, ALinkIsTriedAgainAfterAWhileOrOnceAnEndWasOnlySilent) {
