@@ -111,12 +111,24 @@ double WavePaces::LapSecondsWithoutTheSlowest() const {
   return LongestBut(std::move(laps), 1 + (pulling.size() / kWorkersForEachLeft));
 }
 
+double WavePaces::QuickestLapSecondsSinceIdle() const {
+  double quickest = kLapSecondsMax;
+  for (const auto& [attempt, track] : tracks_) {
+    const double pulled = track.pulled - track.pulled_when_idle;
+    quickest = std::min(quickest, pulled > 0 ? Seconds(followed_ - track.idled) / pulled : 0);
+  }
+  return quickest;
+}
+
 std::map<WorkerId, WavePace> WavePaces::SlowerThan(const PaceNorm& norm,
                                                    const std::set<WorkerId>& behind) const {
   const double lap = Seconds(norm.lap) * norm.spread;
   // Going on without a few gains nothing if the next are as slow.
   const double lap_of_the_rest = std::pow(kDragFactor, norm.spread) *
                                  std::max(Seconds(norm.lap), LapSecondsWithoutTheSlowest());
+  // Drag adds up over a long time, which must not be judged by the others' pace of the moment.
+  const double lap_without_drag =
+      std::max(lap_of_the_rest, kDragFactor * QuickestLapSecondsSinceIdle());
   std::map<WorkerId, WavePace> slow;
   for (const auto& [attempt, track] : tracks_) {
     const double stalled = std::min(track.waves_lacked, norm.waves_open) * track.busy_in_vain;
@@ -130,7 +142,7 @@ std::map<WorkerId, WavePace> WavePaces::SlowerThan(const PaceNorm& norm,
         .keeps_up = track.just_now.Beyond(kKeepingUpFactor * Seconds(norm.lap)) <= 0s};
     if (Seconds(pace.rest.length) > lap_of_the_rest * std::max(track.left, kScanInLaps)) {
       pace.drag =
-          pace.since_idle - OfSeconds(lap_of_the_rest * (track.pulled - track.pulled_when_idle));
+          pace.since_idle - OfSeconds(lap_without_drag * (track.pulled - track.pulled_when_idle));
     }
     const bool stays_behind = !pace.keeps_up && behind.contains(attempt.worker);
     if (!stays_behind && pace.lately.Excess() <= 0s && pace.drag <= 0s) continue;

@@ -63,6 +63,7 @@ class WavePaces {
   };
 
   [[nodiscard]] double LapSecondsWithoutTheSlowest() const;  // Few of those that still pull.
+  [[nodiscard]] double QuickestLapSecondsSinceIdle() const;
 
   std::map<AttemptId, Track> tracks_;
   std::map<WorkerId, double> lap_seconds_;  // Of its slowest task.

@@ -12,37 +12,66 @@ namespace {
 constexpr int kWaves = 100;
 constexpr double kUsualWaveSeconds = 0.2;
 
-// The first of three tasks takes so many times as long for each wave from `first` on, and the
-// others wait for it. Returns the wave at which it is late with them, or kWaves.
-int WaveOfVerdict(double slowness, int first, double slowness_of_all = 1) {
-  WavePaces paces;
-  Instant now;
-  std::array<Attempt, 3> tasks{};
-  std::vector<const Attempt*> under_way;
-  for (Attempt& task : tasks) {
-    task.worker = WorkerId(under_way.size() + 1);
-    task.status.mutable_lacks_wave()->Resize(kWaves, true);
-    under_way.push_back(&task);
+class ThreeTasks {
+ public:
+  ThreeTasks() {
+    for (Attempt& task : tasks_) {
+      task.worker = WorkerId(under_way_.size() + 1);
+      task.status.mutable_lacks_wave()->Resize(kWaves, true);
+      under_way_.push_back(&task);
+    }
   }
+
+  struct Step {
+    double seconds;
+    int waves_of_first;
+    int waves_of_others;
+    double others_idle = 0;
+  };
+
+  bool IsFirstLateAfter(Step step) {
+    now_ += std::chrono::duration_cast<Duration>(1s * step.seconds);
+    for (Attempt& task : tasks_) {
+      const bool is_first = &task == tasks_.data();
+      const int waves = is_first ? step.waves_of_first : step.waves_of_others;
+      task.heard = now_;
+      task.waves_lacked = kWaves - waves;
+      task.status.set_fraction(1.0 * waves / kWaves);
+      task.status.set_seconds(task.status.seconds() + step.seconds);
+      if (!is_first) task.status.set_seconds_idle(task.status.seconds_idle() + step.others_idle);
+    }
+    paces_.Follow(under_way_, now_, 2s);
+    bool is_late = false;
+    for (const auto& [worker, pace] : paces_.SlowerThan({.lap = paces_.UsualLap()})) {
+      EXPECT_EQ(worker, tasks_.front().worker);
+      is_late |= ConditionOf({.live = true}, {.pace = pace}).late == Late::kWaves;
+    }
+    return is_late;
+  }
+
+ private:
+  WavePaces paces_;
+  Instant now_;
+  std::array<Attempt, 3> tasks_{};
+  std::vector<const Attempt*> under_way_;
+};
+
+// The first task takes so many times as long for each wave from `first` on, and the others wait for
+// it. Returns the wave at which it is late with them, or kWaves.
+int WaveOfVerdict(double slowness, int first, double slowness_of_all = 1) {
+  ThreeTasks tasks;
   for (int wave = 0; wave < kWaves; ++wave) {
     const double usual = kUsualWaveSeconds * (wave >= first ? slowness_of_all : 1);
     const double seconds = usual * (wave >= first ? slowness : 1);
-    now += std::chrono::duration_cast<Duration>(1s * seconds);
-    for (Attempt& task : tasks) {
-      task.heard = now;
-      task.waves_lacked = kWaves - wave;
-      task.status.set_fraction(1.0 * wave / kWaves);
-      task.status.set_seconds(task.status.seconds() + seconds);
-      if (&task != tasks.data())
-        task.status.set_seconds_idle(task.status.seconds_idle() + seconds - usual);
-    }
-    paces.Follow(under_way, now, 2s);
-    for (const auto& [worker, pace] : paces.SlowerThan({.lap = paces.UsualLap()})) {
-      EXPECT_EQ(worker, tasks.front().worker);
-      if (ConditionOf({.live = true}, {.pace = pace}).late == Late::kWaves) return wave;
-    }
+    if (tasks.IsFirstLateAfter({seconds, wave, wave, seconds - usual})) return wave;
   }
   return kWaves;
+}
+
+TEST(WavePaces, ABunchOfPullsThatEndsSoonerOnOthersMakesNoTaskLate) {
+  ThreeTasks tasks;
+  for (int wave = 0; wave <= 30; ++wave) ASSERT_FALSE(tasks.IsFirstLateAfter({1, wave, wave}));
+  EXPECT_FALSE(tasks.IsFirstLateAfter({0.1, 30, 31}));
 }
 
 TEST(WavePaces, ATaskThatWasIdleInItsSilenceAndHasGainedNothingHasALongLap) {
