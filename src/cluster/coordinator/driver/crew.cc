@@ -173,8 +173,8 @@ bool Crew::HasDeliveredSince(WorkerId worker, Instant since) const {
 // Of those that are no longer `found` late.
 void Crew::LiftVerdicts(const Verdicts& found, Instant now) {
   for (auto& [worker, late] : late_) {
-    late.recovers =
-        late.with == Late::kWaves && !found.contains(worker) && now - late.since > kKeepingUpMin;
+    late.recovers = late.with == Late::kWaves && !found.contains(worker) &&
+                    now - late.since > kKeepingUpMin && !HasRelapsed(worker);
     if (!late.is_behind || late.with != Late::kSigns || found.contains(worker)) continue;
     late.with = Late::kWaves;
     late.until = std::max(late.until, now + kRestAfterFailure);

@@ -76,6 +76,7 @@ class Crew {
   [[nodiscard]] Duration LateFor(WorkerId worker) const;
 
   // A worker that recovers makes runs again at once, or it would have more to pull than the others.
+  // Not after a relapse: it may keep up only because it makes none.
   [[nodiscard]] Late LateAsSource(WorkerId worker) const;
 
   // For one that is found late in waves: whether it had been before, and was on time in between.
