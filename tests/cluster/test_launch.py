@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import json
 import os
 import resource
 import shutil
@@ -144,6 +145,13 @@ class TestLocalCluster:
             first, again, other = ({p.address for p in processes(each)} for each in clusters)
             assert first == again
             assert not first & other
+
+    def test_running_cluster_of_an_earlier_release_is_left_as_it_is(self, start_cluster):
+        cluster = start_cluster(workers=1)
+        path = cluster.folder / "settings.json"
+        path.write_text(earlier := json.dumps(json.loads(path.read_text()) | {"version": 1}))
+        assert "earlier release" in cluster.fail("cluster", "up", "--dir", cluster.folder)
+        assert path.read_text() == earlier
 
     def test_running_cluster_can_grow_but_not_otherwise_change(self, start_cluster):
         cluster = start_cluster(workers=2)

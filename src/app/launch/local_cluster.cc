@@ -126,6 +126,11 @@ Task<> ClusterUp(Host& host, const LaunchFolder& folder, LocalClusterOptions opt
     folder.WriteSecret(Hex(SecureRandomBytes(32)) + '\n');
   }
   const bool running = stored && AnyRunning(folder, *stored);
+  if (running && folder.HasEarlierVersion()) {
+    throw Error(ErrorKind::kConflict,
+                "an earlier release has started this cluster. To upgrade it, run `cluster down` "
+                "first");
+  }
   const Settings settings = Changed(
       stored ? *stored
              : DefaultSettings(ports->first_port, options.workers.value_or(kWorkersDefault)),

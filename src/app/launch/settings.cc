@@ -121,9 +121,13 @@ std::optional<std::string> LaunchFolder::FirstNamePrefix() const {
       .value(kFirstNamePrefix, settings->name_prefix);
 }
 
+bool LaunchFolder::HasEarlierVersion() const {
+  return nlohmann::json::parse(ReadSmallFile(path_ / kSettingsFile)).at("version") !=
+         kSettingsVersion;
+}
+
 void LaunchFolder::RaiseSettings() const {
-  if (nlohmann::json::parse(ReadSmallFile(path_ / kSettingsFile)).at("version") == kSettingsVersion)
-    return;
+  if (!HasEarlierVersion()) return;
   try {
     WriteSettings(ReadSettings());
   } catch (const Error&) {

@@ -74,6 +74,7 @@ class LaunchFolder {
   [[nodiscard]] std::optional<Settings> FindSettings() const;
   [[nodiscard]] Settings ReadSettings() const;  // Throws kNotFound.
   void WriteSettings(const Settings& settings) const;
+  [[nodiscard]] bool HasEarlierVersion() const;
   // Gives stored settings this release's version, unless the disk takes no writes.
   void RaiseSettings() const;
 
