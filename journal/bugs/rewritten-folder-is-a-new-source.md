@@ -6,6 +6,6 @@
 
 **Cause.** An input was compared with a dataset's name and its files' paths and names, but not with the folders above them.
 
-**Fix.** A folder stands for a dataset whose files lay in it, unless another input has that dataset's files.
+**Fix.** A folder stands for a dataset whose files lay in it, unless another input has that dataset's files. So does a glob that covers them, which the first fix missed.
 
 **Test.** `test_a_folder_that_is_written_again_keeps_its_takedown`.

@@ -84,6 +84,16 @@ def plain_match(fields: Fields) -> Match:
     return keys_of(fields) | {"fields": {}, "digests": {}, "patterns": {}}
 
 
+def digests_in_mid_pass(match: Match, fields: Fields) -> dict[str, str]:
+    """Of the datasets in which a pinned request goes on after the match's epochs: those that keep
+    a repeat which is not whole."""
+    before, now = (
+        set(zip(each.get("datasets", ()), each.get("repeat") or (), strict=False))
+        for each in (match.get("fields", {}), fields)
+    )
+    return {name: match["digests"][name] for name, repeat in before & now if repeat % 1}
+
+
 def keys_of(fields: Fields) -> Match:
     return {"request": request_key(fields), "run": request_key(fields | {"exclude": None})}
 

@@ -12,6 +12,7 @@ from eshuf.match import (
     Match,
     are_of_one_run,
     digests_in,
+    digests_in_mid_pass,
     find_match,
     has_pattern,
     is_of_names,
@@ -65,8 +66,11 @@ class Series:
         # A bookmark also gives its match to a run's next stage, which has other amounts.
         if match and is_of_names(match) and not self._fits(match):
             self._recall({"noted": match.get("noted", {}) | match["digests"]})
-            match = None
-        self._begin(match)
+            self._begin(None)
+            if continued := digests_in_mid_pass(match, self._fields):
+                require_same_records(continued, self._preview(0))
+        else:
+            self._begin(match)
 
     def _fits(self, match: Match) -> bool:
         return are_of_one_run(match, keys_of(self._request))

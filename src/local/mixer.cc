@@ -16,13 +16,13 @@ Mixer::Mixer(MixRequest request, std::span<const std::string> names, const Input
     : request_(std::move(request)),
       seed_(std::move(seed)),
       epoch_(epoch),
-      has_keys_(HasKeys(inputs.format)),
+      format_(inputs.format),
       sources_(names.size()) {
   for (const std::string& name : names) sizes_.push_back({.name = name, .named_by = sizes_.size()});
   for (const pb::InputFile& file : inputs.files) sources_[file.source()].file_bytes += file.size();
   CountSizeInBytes(request_, TokenBytesOf(inputs.format));
   CheckMixRequest(request_, sizes_);
-  if (request_.HoldsOutByContent()) RequireContentOnly(inputs.format);
+  if (!request_.after && BeginsHoldoutByContent(request_, sizes_)) RequireContentOnly(format_);
   if (request_.recipe) RequireFormat(inputs.format, *request_.recipe);
   if (request_.weights.empty() && !request_.NeedsFingerprints())
     mix_ = ResolveMixture(request_, sizes_, epoch_);
@@ -43,6 +43,7 @@ void Mixer::Settle() {
   for (size_t index = 0; index < sources_.size(); ++index) {
     sizes_[index].fingerprint = sources_[index].whole.Fingerprint();
   }
+  if (BeginsHoldoutByContent(request_, sizes_)) RequireContentOnly(format_);
   mix_ = ResolveMixture(request_, sizes_, epoch_);
   const NumberSets long_lists = AddExclusions(request_, sizes_, mix_);
   excluded_ = ExcludedOf(mix_, long_lists);
@@ -51,7 +52,7 @@ void Mixer::Settle() {
 }
 
 void Mixer::Number() {
-  rules_ = MakeMixRules(mix_, seed_, epoch_, has_keys_);
+  rules_ = MakeMixRules(mix_, seed_, epoch_, HasKeys(format_));
   uint64_t added = 0;
   for (size_t index = 0; const pb::Mixture::Source& source : mix_.sources()) {
     sources_[index++].numbers_added = added;

@@ -78,7 +78,7 @@ class Mixer {
   MixRequest request_;
   std::string seed_;
   uint64_t epoch_;
-  bool has_keys_;
+  pb::Format format_;
   std::vector<MixSource> sizes_;
   std::vector<Source> sources_;
   pb::Mixture mix_;

@@ -65,14 +65,15 @@ def test_a_changed_source_keeps_its_takedown(cluster, name, tmp_path, rests, suf
     assert_out_or_refused(result, out)
 
 
-def test_a_folder_that_is_written_again_keeps_its_takedown(cluster, name, tmp_path):
+@pytest.mark.parametrize("glob", ["", "*.txt", "**/*.txt"])
+def test_a_folder_that_is_written_again_keeps_its_takedown(cluster, name, tmp_path, glob):
     old = write_records(tmp_path / "crawl/part-0-a.txt", [lines("web", 100).encode()])
     cluster.run("dataset", "add", name, old.parent)
     (tmp_path / "list").write_text(f"{name}:3\n")
     job = cluster.shuffle(name, "--seed", 1, "--exclude", tmp_path / "list")
     old.rename(old.with_name("part-0-b.txt")).write_text(lines("web", 101))
     after = "--seed=1", "--epoch=1", "--after", job, "-o", tmp_path / "out"
-    assert "other records" in cluster.fail("shuffle", f"{old.parent}/", *after)
+    assert "other records" in cluster.fail("shuffle", f"{old.parent}/{glob}", *after)
 
 
 @pytest.mark.parametrize("is_shared", [True, False])

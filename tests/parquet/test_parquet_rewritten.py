@@ -1,6 +1,7 @@
 """Parquet that several tools have written."""
 
 import decimal
+import json
 
 import pytest
 from open_bugs import open_bug, the_bug
@@ -24,6 +25,19 @@ def test_row_numbers_allow_no_inherited_holdout_either(cluster, name, tmp_path):
     after = "--seed=1", "--epoch=1", "--after", cluster.shuffle(name, "--seed=1", *HOLDOUT[:2])
     assert "would go by position" in cluster.fail("submit", f"{name}-best", *after)
     assert "would go by position" in cluster.fail("shuffle", best, "-o", tmp_path / "o", *after)
+
+
+def test_a_run_that_has_held_out_beside_row_numbers_may_go_on(cluster, name, tmp_path):
+    """0.4.0 began such runs, and a recipe still can."""
+    source = write(tmp_path / "a.parquet", {"text": ["a", "b"], "__null_dask_index__": [0, 1]})
+    cluster.run("dataset", "add", name, source)
+    by_place = cluster.shuffle(name, "--seed=1", "--holdout=0.1", "--holdout-by=position")
+    recipe = json.loads(cluster.run("recipe", by_place))
+    recipe["mix"]["holdout_by"] = "content"
+    (tmp_path / "recipe").write_text(json.dumps(recipe))
+    after = "--seed=1", "--epoch=1", "--after", cluster.shuffle("--recipe", tmp_path / "recipe")
+    local = cluster.json("shuffle", source, "-o", tmp_path / "out", *after)
+    assert local["records"] == cluster.json("status", cluster.shuffle(name, *after))["records"]
 
 
 @open_bug("the holdout goes by the physical types, which writers choose differently")

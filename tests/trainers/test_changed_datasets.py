@@ -94,6 +94,13 @@ def test_a_plain_run_may_take_new_data_and_then_exclude_from_it(epochs, web, rel
     assert_refused(epochs(web, [2], keep_last=2, match=stale, exclude={web: [3]}))
 
 
+def test_a_stage_may_take_new_data_unless_it_goes_on_in_a_pass(epochs, web, code, reload_web):
+    match = match_of(epochs(web, [0], repeat=[0.5]))
+    reload_web()
+    assert len(next(epochs([web, code], [1], repeat=[2, 1], match=match))) == 302
+    assert_refused(epochs([web, code], [1], repeat=[0.5, 1], match=match))
+
+
 @pytest.mark.parametrize("before", [{"repeat": [0.5]}, {"mixture": [{"repeat": [0.5]}]}], ids=str)
 def test_a_mixture_does_not_go_on_in_a_changed_dataset(epochs, web, code, reload_web, before):
     match = match_of(epochs(web, [0], **before))

@@ -1,5 +1,6 @@
 #include "app/cli/mix_files.h"
 
+#include <fnmatch.h>
 #include <sys/mman.h>
 
 #include <cerrno>
@@ -76,11 +77,20 @@ std::optional<uint64_t> FindByName(const Fingerprints& by_name, const std::strin
   return by_name.contains(last) ? std::optional(by_name.at(last)) : std::nullopt;
 }
 
+// By a path that the folder or glob covers.
 std::optional<uint64_t> FindWithin(const Fingerprints& by_path, const std::string& input) {
-  const std::string folder = PathOf(input) + "/";
-  const auto first = by_path.lower_bound(folder);
-  if (first == by_path.end() || !first->first.starts_with(folder)) return std::nullopt;
-  return first->second;
+  const std::string given = PathOf(input);
+  const std::string fixed = given.substr(0, given.find_first_of("*?["));
+  const std::string glob = given.substr(0, given.find("/**"));
+  for (auto at = by_path.lower_bound(fixed); at != by_path.end(); ++at) {
+    const std::string& path = at->first;
+    if (!path.starts_with(fixed)) break;
+    if (path.starts_with(given + "/") ||
+        fnmatch(glob.c_str(), path.c_str(), FNM_PATHNAME | FNM_LEADING_DIR) == 0) {
+      return at->second;
+    }
+  }
+  return std::nullopt;
 }
 
 bool HasMoved(const std::string& file) {

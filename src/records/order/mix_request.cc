@@ -309,8 +309,15 @@ void RequireListsOf(const pb::Mixture& recipe, const std::vector<NumberSet>& own
 
 }  // namespace
 
-bool MixRequest::HoldsOutByContent() const {
-  return holdout_by == "content" || (after && after->recipe.mix.holdout_by_content());
+bool BeginsHoldoutByContent(const MixRequest& request, std::span<const MixSource> sources) {
+  if (!request.after || !request.after->recipe.mix.holdout_by_content())
+    return request.holdout_by == "content";
+  const pb::Mixture& before = request.after->recipe.mix;
+  std::set<uint64_t> known;
+  for (const auto* listed : {&before.sources(), &before.resting()}) {
+    for (const pb::Mixture::Source& source : *listed) known.insert(source.fingerprint());
+  }
+  return !std::ranges::all_of(sources, [&](auto& one) { return known.contains(one.fingerprint); });
 }
 
 void CheckMixRequest(const MixRequest& request, std::span<const MixSource> sources) {

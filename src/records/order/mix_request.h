@@ -36,7 +36,6 @@ struct MixRequest {
   friend bool operator==(const MixRequest&, const MixRequest&) = default;
   [[nodiscard]] bool empty() const { return *this == MixRequest(); }
   [[nodiscard]] bool NeedsFingerprints() const { return after || recipe; }
-  [[nodiscard]] bool HoldsOutByContent() const;  // Or inherits that. A recipe does not count.
 };
 
 struct MixSource {
@@ -77,5 +76,9 @@ std::string BillionthsText(__uint128_t billionths);
 
 // The reverse, which also takes "1e-5". `what` names the value in a refusal.
 uint64_t ParseBillionths(const std::string& text, std::string_view what);
+
+// Whether a source is held out by content for the first time in its run, as the request says or as
+// it inherits. A recipe does not count.
+bool BeginsHoldoutByContent(const MixRequest& request, std::span<const MixSource> sources);
 
 }  // namespace eshuf
