@@ -7,5 +7,4 @@
   workers are lost, reads fail until the load is repeated. That mends it, also after all workers are lost. The old document is deleted soon after the move, and from then on a restore
   finds the new path by itself. The test first expected that in both cases.
 - **A removed cache cannot be moved.** No load can name it. `health` still watches its files, and a link at the old path brings its epochs back.
-- **The only machines that have a cache's mount reboot.** By reading: the others find the files missing, which counts as proof, and a job fails that could have waited.
-  Waiting for every silent worker would break the rule that a changed source ends a job in 15 s. A cure must know which workers have ever seen the files.
+- **The only machines that have a cache's mount reboot.** That was [a bug](cache-job-fails-while-its-mounts-reboot.md).

@@ -104,3 +104,29 @@ def test_a_job_waits_for_the_only_machine_that_has_the_mount_until_it_is_drained
     wait_until(lambda: names_both(job), "the next job waits too")
     cluster.run("drain", reader.name)
     assert str(path) in cluster.fail("wait", job)
+
+
+@pytest.mark.parametrize("fate", ["back", "drained"])
+def test_so_does_a_job_on_a_cache(cluster, tmp_path, fate):
+    def awaits_the_mount():
+        status = cluster.json("status", job)
+        assert status["state"] != "failed"
+        return f"{reader.name} may have its mount" in status.get("waiting_for", "")
+
+    cluster.add_workers(4, megabytes=100)
+    records = made_up.typical(1000)
+    path = write_records(tmp_path / "mount" / "a.txt", records)
+    cluster.run("dataset", "add", "cached", path, "--cache")
+    reader, *others = cluster.workers
+    restart_without(cluster, others, path.parent)
+    reader.kill()
+    cluster.shell(f"rm -f {cluster.folder}/worker-*/blobs/*/block-0-*")
+    job = cluster.json("submit", "cached", "--seed=1")["job"]
+    wait_until(awaits_the_mount, "it names the worker")
+    if fate == "drained":
+        cluster.run("drain", reader.name)
+        assert str(path) in cluster.fail("wait", job)
+    else:
+        cluster.up()
+        cluster.run("wait", job)
+        assert cluster.run("cat", job) == b"".join(reference.shuffle(records, 1))

@@ -156,10 +156,10 @@ Task<std::string> NoticeGiver::WhatIsAwaited() {
   const auto left_during_maintenance = [now = host_->Now()](const MetadataHost& one) {
     return one.left() && now < one.maintained_until;
   };
-  if (std::ranges::all_of(hosts_, [](const auto& one) { return one.answers.has_value(); })) {
-    if (MostHosts(left_during_maintenance)) co_return "";
-    if (!co_await node_.holds_data()) co_return "";
-  }
+  if (std::ranges::any_of(hosts_, [](const auto& one) { return !one.answers.has_value(); }))
+    co_return "the next check";
+  if (MostHosts(left_during_maintenance)) co_return "";
+  if (!co_await node_.holds_data()) co_return "";
   co_return "a coordinator to answer. SIGINT stops the node as it is";
 }
 

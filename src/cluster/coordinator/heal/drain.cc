@@ -49,7 +49,7 @@ Task<> DrainWatch::Update() {
   const Dependence dependence = co_await check_();
   // After the checks, which may have copied such data to workers that had none.
   const std::set<std::string> in_doubt = co_await newer_data_->Update();
-  const bool metadata_is_lost = co_await losses_.CountForgotten(*coordinator_) > 0;
+  const bool metadata_is_lost = co_await AwaitsRestore();
   // They then wait for a machine that is leaving, so it must not wait for them.
   const Roster& roster = coordinator_->fleet.roster;
   const bool writers_need_leavers =
@@ -77,6 +77,11 @@ Task<> DrainWatch::Update() {
     if (!older.empty()) state.waits_for = older.begin()->second + " to end";
     state.older_writers = std::move(older);
   }
+}
+
+Task<bool> DrainWatch::AwaitsRestore() {
+  if (co_await coordinator_->catalog.meta.Get(keys::Of(keys::kLastRestore))) co_return false;
+  co_return co_await losses_.CountForgotten(*coordinator_) > 0;
 }
 
 bool DrainWatch::AnyWaits() const {

@@ -34,6 +34,7 @@ class DrainWatch {
 
  private:
   Task<> FollowDrains();
+  Task<bool> AwaitsRestore();
   Task<Writers> ListWriters();
   [[nodiscard]] std::string WhyNeeded(const std::string& id, bool is_notice,
                                       const Dependence& dependence) const;

@@ -16,7 +16,6 @@ constexpr Duration kStockLasts = 20s;
 Task<size_t> LossWatch::CountForgotten(CoordinatorContext& coordinator) {
   Catalog& catalog = coordinator.catalog;
   if ((co_await catalog.meta.Glimpse(keys::Of(keys::kRestored))).count > 0) co_return 0;
-  if (co_await catalog.meta.Get(keys::Of(keys::kLastRestore))) co_return 0;
   co_await coordinator.fleet.roster.Settled();
   const uint64_t workers = HashOfWorkers(coordinator.fleet.roster);
   if (!asked_ || coordinator.host.Now() - *asked_ > kStockLasts || workers != workers_) {

@@ -7,6 +7,7 @@
 #include "cluster/protocol/block_remaker.h"
 #include "cluster/protocol/load_blocks.h"
 #include "cluster/worker/load/input_access.h"
+#include "cluster/worker/load/mounts.h"
 #include "cluster/worker/load/reading_room.h"
 #include "cluster/worker/load/room.h"
 #include "cluster/worker/load/source_files.h"
@@ -59,7 +60,7 @@ class UnitReread {
     dictionaries_.clear();
     if (!read.Is(ErrorKind::kNotFound)) co_return read.ThrowIfFailed();
     co_await reading_.Offload([&] {
-      for (const pb::Extent& extent : listed_.extents()) ProbeSource(roots, extent.file());
+      for (const pb::Extent& extent : listed_.extents()) ProbeMountedSource(roots, extent.file());
     });
     throw Error(ErrorKind::kDenied, "{}", read.error().what());
   }

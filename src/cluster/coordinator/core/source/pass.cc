@@ -166,6 +166,7 @@ Task<> SourcePass::Read(const SourceStretch& stretch) {
     const Member* const worker = Choose(request, tries.workers);
     if (worker == nullptr) {
       tries.Weigh(IsS3Url(request.unit().extents(0).file().path()));
+      AwaitOtherMounts(tries);
       break;
     }
     Reader& reader = readers_[worker->id()];
@@ -181,7 +182,9 @@ Task<> SourcePass::Read(const SourceStretch& stretch) {
 
 void SourcePass::Tries::Note(WorkerId worker, const Error& error) {
   workers.insert(worker);
-  const bool refused = error.kind() == ErrorKind::kInvalid;
+  const bool is_bare = error.kind() == ErrorKind::kNotFound;
+  bare_folders += is_bare ? 1 : 0;
+  const bool refused = is_bare || error.kind() == ErrorKind::kInvalid;
   long_ones += refused || error.kind() == ErrorKind::kDenied ? 0 : 1;
   const bool is_proof = refused || error.kind() == ErrorKind::kConflict;
   proofs += is_proof ? 1 : 0;
@@ -192,6 +195,20 @@ void SourcePass::Tries::Note(WorkerId worker, const Error& error) {
 void SourcePass::Tries::Weigh(bool is_in_a_store) {
   const bool all_answered = proofs + denials == workers.size();
   if (2 * proofs >= workers.size() && (is_in_a_store || all_answered)) setback.reset();
+}
+
+// Workers that all find the file's folder bare say nothing about those that cannot be asked now.
+void SourcePass::AwaitOtherMounts(Tries& tries) const {
+  if (!tries.refusal || tries.proofs > tries.bare_folders) return;
+  for (const auto& [name, worker] : fleet_.roster.ByName()) {
+    const bool may_come = worker->expected || worker->duty == Duty::kMaintained;
+    if (!may_come || worker->duty == Duty::kDrained || worker->disk_fails() ||
+        tries.workers.contains(worker->id())) {
+      continue;
+    }
+    tries.setback = Error(ErrorKind::kUnavailable, "{}, but {} may have its mount",
+                          tries.refusal->what(), name);
+  }
 }
 
 void SourcePass::GiveUp(const SourceStretch& stretch, const Tries& tries) {

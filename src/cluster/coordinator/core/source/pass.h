@@ -61,6 +61,7 @@ class SourcePass {
 
     std::set<WorkerId> workers;
     size_t proofs = 0;
+    size_t bare_folders = 0;  // Among those. See ProbeMountedSource.
     size_t denials = 0;
     size_t long_ones = 0;
     std::optional<Error> refusal;
@@ -79,6 +80,7 @@ class SourcePass {
   [[nodiscard]] int BlocksThatFit(const Member& worker, const pb::RereadUnit& request) const;
   const Member* Choose(const pb::RereadUnit& request, const std::set<WorkerId>& tried);
   Task<> Ask(const Member& worker, pb::RereadUnit& left);
+  void AwaitOtherMounts(Tries& tries) const;
   void GiveUp(const SourceStretch& stretch, const Tries& tries);
   void NoteFailure(Error failure);
 
