@@ -22,4 +22,7 @@ are made in its workers, or while it keeps the loop open, so they lack the mark,
 
 **Test.** `tests/trainers/test_saved_looks.py`. The rest is in `tests/open/test_open_loaders.py`.
 
-**Cost.** A run is refused its save if it leaves a second unnumbered pass after one step, and saves only then. It can save before it leaves the loop.
+**Wrong guess.** The first fix also refused the save after a whole unnumbered pass over a folder. An independent tester (a model) stopped a run at the first step of its second pass, and lost the last checkpoint.
+That is worse than the look, so a whole pass now ends the comparison. The tester also kept a look's iterator in a variable. That makes the calls of a save after a loop's first step, and stays open.
+
+**Cost.** A run is refused its save if it begins a pass again without a new number, leaves it after one step, and saves only then. It can save before it leaves the loop.

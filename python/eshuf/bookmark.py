@@ -51,6 +51,8 @@ class Bookmark:
         # Outside a series, the first and last pass over each epoch that the run has left, if they
         # have numbers.
         self._made: dict[str, list[int]] = {}
+        self._has_fallen = False  # A pass had a lower number than an earlier one.
+        self._needs_number = False  # The loader's epoch has had numbered passes.
         self._loops = 0  # Those of the loader when it was given that.
         self._left = weakref.WeakKeyDictionary[Position, object]()  # Where earlier loaders were.
 
@@ -60,7 +62,7 @@ class Bookmark:
         passes instead, so it is the pass's number if that is lower. Passes that the run has made
         are then empty, so nothing is lost or repeated whichever it counts."""
         state, place = self._state(), self._place()
-        if self._waiting() and _key(place) in self._made and not self._has_risen(place):
+        if self._waiting() and self._has_come_back(place):
             raise RuntimeError(_CAME_BACK.format(place.epoch))
         if state.get("pass") and self not in lacking_epoch:  # Only 0.4.0 had that key.
             lacking_epoch.add(self)
@@ -72,9 +74,18 @@ class Bookmark:
             lacking_epoch.remove(self)
             self._report.detach()
 
-    def _has_risen(self, place: Place) -> bool:
-        own = place.pass_number
-        return own is not None and all(own > x for each in self._made.values() for x in each)
+    def _has_come_back(self, place: Place) -> bool:
+        """To an epoch, and the number of its pass does not show that."""
+        made, own = self._made.get(_key(place)), place.pass_number
+        return made is not None and (self._has_fallen or own is None or own in made)
+
+    def _last_pass(self) -> int | None:
+        """Over the epochs that the run has left."""
+        return max((each[-1] for each in self._made.values() if each), default=None)
+
+    def _note_fall(self, position: Position, before: int | None) -> None:
+        own = position.first_followed
+        self._has_fallen |= own is not None and before is not None and own < before
 
     @property
     def pass_number(self) -> int:
@@ -90,14 +101,17 @@ class Bookmark:
         """Makes this the loader that trains, and returns it. It gets a loaded state, which must be
         of its epoch, unless the run has made numbered passes over that epoch before."""
         position, last = loader._position, self._loader
-        position.has_bookmark = True
+        position.has_bookmark, self._needs_number = True, False
         if saved := self._waiting():
             if last is not None:
                 last._position.refusal = None
                 last._position.unload()
             self._give(saved, loader)
         elif last is not None and last is not loader:
+            self._note_fall(last._position, self._last_pass())
+            self._needs_number = bool(self._made.get(_key(position.place())))
             if position.batches.has(place := last._position.place()):
+                self._needs_number = place.pass_number is not None
                 position.go_on_after(last._position)
             elif last._position.loops and not self._is_in_series:
                 own = place.pass_number
@@ -108,7 +122,7 @@ class Bookmark:
         self._left.pop(position, None)
         loader.dataset._followed = True
         self._is_in_series = position.batches.epoch.is_in_series
-        self._loader, self._loops = loader, position.loops
+        self._loader, self._loops, position.first_followed = loader, position.loops, None
         return loader
 
     def _first_pass(self, place: Place) -> int:
@@ -125,17 +139,24 @@ class Bookmark:
                 "`follow` just before each training loop, and for no other loader"
             )
         if self._loader is not None:
+            position = self._loader._position
+            if self._needs_number and position.loops == self._loops and not position.pass_is_coming:
+                raise RuntimeError(
+                    "this loader does not have the number of its pass yet, so a resume would "
+                    "repeat the epoch's earlier passes: call set_epoch before you save"
+                )
             self._loader.state_dict()  # Which refuses loops that a resume could not repeat.
         return {"bookmark": json.dumps(self._state())}
 
     def load_state_dict(self, state: Mapping[str, str]) -> None:
         self._saved = saved = json.loads(state["bookmark"])
         self._made = dict(saved.get("made", {}))
+        self._has_fallen, self._needs_number = saved.get("has_fallen", False), False
         self._end_doubt()
         if self._loader is not None:
             position = self._loader._position
             position.end_loops()
-            self._loops = position.loops
+            self._loops, position.first_followed = position.loops, None
             position.refusal = _OTHER_EPOCH
             with contextlib.suppress(ValueError):
                 self._load(saved, self._loader)
@@ -168,7 +189,10 @@ class Bookmark:
 
     def _waiting(self) -> dict[str, Any] | None:
         if self._saved and self._loader is not None and self._loader._position.loops != self._loops:
-            old, own = self._saved.get("pass", 0), self._loader._position.place().pass_number
+            position = self._loader._position
+            if "manifest" in self._saved:
+                self._note_fall(position, Place.read(self._saved).pass_number)
+            old, own = self._saved.get("pass", 0), position.first_followed
             if 0 < old <= (own or 0) and not self._is_in_series:
                 self._made[_ANY] = [0, old - 1]
             self._saved = None
@@ -181,10 +205,15 @@ class Bookmark:
             return {"epoch": 0}
         place = self._loader._position.place()
         number, own = place.epoch or 0, place.pass_number
+        self._note_fall(self._loader._position, self._last_pass())
+        is_unused = own is None and self._loader._position.loops == self._loops
+        count = self._last_pass() if is_unused else own
+        if count is not None and not (self._is_in_series or self._has_fallen):
+            number = min(number, count)
         if own is not None and not self._is_in_series:
-            number = min(number, own) if self._has_risen(place) else number
             place = replace(place, first_pass=min(number, self._first_pass(place)))
-        return {**place.saved(), "epoch": number, "made": self._made}
+        history = {"made": self._made, "has_fallen": self._has_fallen}
+        return {**place.saved(), "epoch": number, **history}
 
     def _place(self) -> Place:
         state = self._state()

@@ -59,7 +59,7 @@ class _Progress:
     readings: list[Reading]
     state: Any  # From which it resumed.
     repeats: bool  # It lacks a state that may be meant for it, so it can only be a look.
-    follows_more: bool  # An earlier loop has come further than one batch.
+    follows_more: bool  # An earlier loop of its pass has come further than one batch.
     given: int = 0  # Batches.
     has_ended: bool = False
     is_saved: bool = False  # After its first batch.
@@ -236,9 +236,12 @@ def _begin_loop(loader: Any, own_iter: Callable[[Any], Any]) -> _Loop:  # noqa: 
     for each in loops.open:
         each.progress.has_workers &= each._source is not source
     readings = [Reading(batches, 0, 0)] if batches else loops.crew.readings
-    if batches and batches.epoch.is_in_series and not loader.num_workers:
+    is_one_pass = bool(batches and batches.epoch.is_in_series)
+    if is_one_pass and not loader.num_workers:
         readings = []  # The dataset keeps a loaded place through a look.
     last = loops.latest
+    if last and not is_one_pass and (last.has_ended or (last.readings and not last.has_more())):
+        last = None
     follows_more = bool(last and (last.follows_more or last.given > 1 or last.has_resumed()))
     repeats = loader.num_workers > 0 and loops.has_lost_state()
     loops.latest = _Progress(readings, loops.crew.state, repeats, follows_more)

@@ -77,6 +77,7 @@ class Position:
         self.batches = batches
         self.loops = 0  # Begun so far.
         self.has_bookmark = False
+        self.first_followed: int | None = None  # The number of the first pass that it has seen.
         self.held: int | None = None  # Where a trainer wants the loops that are yet to be made.
         self.refusal: str | None = None  # Why no loop may begin before a state is loaded.
         self.unbegun = weakref.WeakSet[Cursor]()
@@ -86,9 +87,9 @@ class Position:
         self._latest: Cursor | None = None  # The loop that `_place` is of.
         self._loaded: Place | None = None  # Until a loop from there has gone past its first batch.
         self._tried = False  # A loop has begun at `_loaded`.
-        self._furthest = 0  # The records that any loop has come to under this pass's number.
+        self._furthest = 0  # The records that any loop of this pass has come to.
         self._has_looked = False  # In this run, and since the last save.
-        self._pass_is_coming = False
+        self.pass_is_coming = False
         self._needs_number: str | None = None  # Why no other loop may begin in this pass.
 
     def __getstate__(self) -> dict[str, Any]:
@@ -179,7 +180,7 @@ class Position:
         """Raises ValueError unless it is in this epoch."""
         self.batches.check(place)
         self.end_loops()
-        number = self._place.pass_number if self._pass_is_coming else place.pass_number
+        number = self._place.pass_number if self.pass_is_coming else place.pass_number
         own = replace(place, pass_number=number, consumed=0)
         self._loaded, self._place, self._latest = place, own, None
         self.refusal, self._needs_number, self._tried = None, None, False
@@ -220,10 +221,12 @@ class Position:
         if number != before:
             self._furthest = 0
             self._enter_pass(number)
-        self._pass_is_coming = True
+        self.pass_is_coming = True
         self._take_owed()
 
     def _enter_pass(self, number: int | None) -> None:
+        if number is None and self._has_ended() and not self._is_numbered_by_epoch():
+            self._furthest = 0
         reused = self._place.reused or self._has_ended()
         first = min((x for x in (self._place.first_pass, number) if x is not None), default=None)
         place = replace(
@@ -254,13 +257,15 @@ class Position:
         cursor.resumes_pass = is_one_pass and start > 0 and is_alone
         self.unbegun.discard(cursor)
         self.open_loops.add(cursor)
-        self._pass_is_coming = False
+        self.pass_is_coming = False
         self._note_pass(cursor.pass_number)
         if self._passes_to_loaded() <= 0:
             self._describe(cursor)
             self._loaded = self.loaded and replace(self.loaded, pass_number=cursor.pass_number)
             self._tried = True
             self.loops += 1
+            if self.first_followed is None:
+                self.first_followed = cursor.pass_number
         try:
             yield start
         finally:
@@ -285,7 +290,7 @@ class Position:
 
     def _take_owed(self) -> None:
         """In a run with a loader for each pass, the place may have been loaded into another."""
-        owed = self._passes.owed if self._pass_is_coming and not self.has_bookmark else None
+        owed = self._passes.owed if self.pass_is_coming and not self.has_bookmark else None
         if owed and owed.changes_loaders and not self._loaded and self.batches.has(owed):
             self.load(owed)
             self._passes.given_away = owed.pass_number
@@ -340,7 +345,7 @@ class Position:
         if self._needs_number:
             return self._needs_number
         if (saved := self.loaded) is None:
-            is_gone = self._pass_is_coming and number == self._passes.given_away
+            is_gone = self.pass_is_coming and number == self._passes.given_away
             return _GIVEN_AWAY if is_gone else None
         if self._passes_to_loaded() > 0:
             return None
@@ -350,7 +355,7 @@ class Position:
         is_clear = (number is not None and left > 0) or (by_epoch and left > 1)
         if self._tried and saved.consumed and not is_clear and not self.open_loops:
             return _AFTER_ONE_BATCH
-        if saved.ended and not (saved.pass_number is not None and self._pass_is_coming):
+        if saved.ended and not (saved.pass_number is not None and self.pass_is_coming):
             self.refusal = _BETWEEN_PASSES  # For the loop after the empty one.
             self._passes.habits.resumed_after_loop |= by_epoch
             return None if by_epoch else _BETWEEN_PASSES

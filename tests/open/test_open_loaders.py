@@ -78,6 +78,16 @@ def test_a_preview_of_two_batches_of_the_training_loader_repeats_nothing(dataset
         assert len([*second]) == 5
 
 
+@open_bug("it makes the calls of a run that saves after the first step of its next pass")
+def test_a_look_whose_iterator_is_kept_is_not_saved(dataset):
+    from eshuf.torch import EpochLoader
+
+    list(islice(loader := EpochLoader(dataset), 7))
+    next(_kept := iter(loader))
+    with contextlib.suppress(RuntimeError), the_bug():
+        assert loader.state_dict()["consumed"] == 7
+
+
 @open_bug("it makes the calls of a run that leaves its loop after one step, and saves")
 def test_a_run_that_ends_after_saving_a_look_loses_no_batch(dataset):
     from eshuf.torch import EpochLoader

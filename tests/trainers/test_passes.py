@@ -149,6 +149,8 @@ PLANS = {
     "in turn": lambda first: [(n % 2, n) for n in range(first, 5)],
     "in turn, two passes each": lambda first: [(n // 2 % 2, n) for n in range(first, 7)],
     "in turn, counting turns": lambda first: [(n // 2 % 2, n) for n in range(2 * first, 8)],
+    "rounds": lambda first: [(x, n) for n in range(first, 2) for x in (1, 2)],
+    "counted anew": lambda first: [(x, n) for n, x in enumerate(range(first, 3))],
     "a second round": lambda first: [([0, 0, 1, 2, 1, 2, 2][n], n) for n in range(first, 7)],
     "passes from 0, folders from 1": lambda first: [(n, n - 1) for n in range(max(1, first), 3)],
 }
@@ -204,6 +206,30 @@ def test_a_bookmark_gives_no_epoch_that_has_come_twice_under_one_number(epochs, 
         with pytest.raises(RuntimeError, match="by hand") if turn > 1 else contextlib.nullcontext():
             assert bookmark.epoch == turn
         assert len([*steps(bookmark, turn)]) == len(whole) - done
+
+
+def test_a_run_that_counts_the_passes_of_each_folder_needs_no_earlier_one(folders):
+    steps = bookmarked_steps(folders, "counted in each")
+    assert {loaded(saved).epoch for _, saved in steps[9:]} == {2}
+
+
+@pytest.mark.parametrize("plan", ["passes over folder 1", "in turn", "in another order"])
+@pytest.mark.parametrize("keeps_loaders", [False, True])
+def test_a_save_before_a_new_loader_has_its_number_repeats_nothing(
+    folders, epochs, plan, keeps_loaders
+):
+    bookmark, kept, passes = Bookmark(), [*map(loader_of, epochs)], PLANS[plan](0)
+    for folder, number in passes:
+        is_new = plan.startswith("passes") or not keeps_loaders
+        loader = bookmark.follow(loader_of(epochs[folder]) if is_new else kept[folder])
+        if folder in dict(passes[:number]):
+            with pytest.raises(RuntimeError, match="call set_epoch before you save"):
+                bookmark.state_dict()
+        elif number:
+            rest = bookmarked_steps(folders, plan, bookmark.state_dict())
+            assert len(rest) == 3 * len(passes[number:])
+        loader.set_epoch(number)
+        list(loader)
 
 
 def test_a_new_pass_over_an_earlier_folder_is_refused_before_the_saved_one(folders, epochs):

@@ -6,6 +6,7 @@ import itertools
 import pytest
 from training import StatefulDataLoader, accelerate, loader_of, numbers, torch
 
+from eshuf.place import places_in
 from eshuf.torch import Bookmark
 
 pytestmark = [pytest.mark.filterwarnings("ignore"), pytest.mark.usefixtures("failed_loaders")]
@@ -35,6 +36,10 @@ def test_a_look_after_a_longer_loop_is_not_saved(make, kind, trained):
     elif kind in WORKERS:
         owner = loader = StatefulDataLoader(loader.dataset, None, **kind)
     take(loader, trained)
+    if not (trained or kind == "numbered" or loader.dataset.batches.epoch.is_in_series):
+        take(loader, 1)  # A second pass may stop at its first step, and must be saved.
+        assert [each.consumed for each in places_in(owner.state_dict())] == [10]
+        return
     for _ in range(2):
         next(iter(loader))
         with pytest.raises(RuntimeError, match="would repeat the pass"):
