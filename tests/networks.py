@@ -57,3 +57,15 @@ FULL_METADATA_DISK = """
         rm log2; start 2
     }
 """
+
+# Node 2 is stopped, and takes the name `a` for its own address. Node 5, the last job, replaces it.
+REPLACED_HOST = """
+    cp hosts hosts2
+    start 3; start 4; start 2
+    healthy
+    kill $!; wait $!
+    name 5 3 4
+    start 5; replacement=$!
+    await etcd_rejoining log5
+    healthy
+"""

@@ -1,15 +1,16 @@
-# A node of another release is not counted among the versions (open for workers)
+# A node of another release was not counted among the versions
 
 **Found by** an independent tester (a model).
 
-**How it shows.** A node that was not upgraded is missing from `eshuf_processes`, so `EshufVersionsDiffer` cannot fire for it. `health` fails, and
-`EshufWorkersSilent` fires, but both call its worker only silent.
+**How it showed.** A node that was not upgraded was missing from `eshuf_processes`, so `EshufVersionsDiffer` could not fire for it. `health` failed, and
+`EshufWorkersSilent` fired, but both called its worker only silent.
 
-**Cause.** Only processes that answer are counted, and another protocol is refused.
+**Cause.** Only processes that answer were counted, and another protocol is refused. Such a worker reads the coordinator's greeting and hangs up without a word, as a port scanner would.
 
-**Fixed for coordinators.** One whose greeting has another protocol counts under the version `another`.
+**Fix.** `health` calls the coordinators and the silent workers, and one whose greeting has another protocol counts under the version `another`.
 
-**Not fixed for workers.** Such a worker reads the coordinator's greeting and hangs up without a word, as a port scanner would. Calling
-silent workers at their last addresses was written and dropped: after an upgrade the coordinators have restarted, and know none. A cure must store each worker's address or version.
+**A wrong guess.** Calling silent workers was first dropped, since after an upgrade the coordinators have restarted, and no address is stored. But the name of a node's worker has its host, its node's port and its number.
 
-**Test.** `test_a_process_of_another_release_is_counted`, whose case of a worker is expected to fail.
+**Tests.** `tests/operating/test_other_releases.py`.
+
+**Cost.** `health` takes up to half a second while a worker is silent. It calls 16 at a time, so that many whose machines answer nothing can hide another.

@@ -7,13 +7,14 @@ lost or as old as theirs. A restore revived the token.
 
 **Cause.** A disk does not show that it has missed its own drain. Such a restore hears exactly what it hears when a minority has died with the metadata, so no rule can serve one and refuse the other.
 
-**Fix.** It refuses both. A restore needs every listed machine, unless all coordinators, at least two, have kept their folders. Giving up most machines is confirmed only once a coordinator
-has it on its disk, so that one is then among them. `--machines` is the operator's word that those who answer still belong to the cluster. It is not believed if more of them answer than it counts.
+**Fix.** It refuses both. A restore needs every listed machine.
+`--machines` is the operator's word that those who answer still belong to the cluster. It is not believed if more of them answer than it counts.
 
-**Tests.** `test_a_restore_on_outdated_disks_alone_revives_no_token`, and the three after it.
+**Tests.** `test_a_restore_on_outdated_disks_alone_revives_no_token`, and the one after it.
 
-**Cost.** If a coordinator's folder is lost with the metadata, as is usual, one absent machine makes a restore need `--machines`. Two tests that restored without it in just that case now give it.
+**Cost.** One absent machine makes a restore need `--machines`. Six tests, and the simulator's operator, restored without it in just that case, and now give it.
 
 **What failed.** The first fix believed any process that had run ever since it was told its list. One that was only cut off or paused has. It also believed most of the coordinators that it heard, but one alone can drain.
+The second let most machines do if all coordinators had kept their folders, which [an old disk](old-disk-witnesses-a-restore.md) got past.
 
 **What no restore can see.** If all machines of an earlier list were given up, and only those are started, they are a whole cluster in which nobody has heard of another. The only cure is never to confirm anything again after such a loss.

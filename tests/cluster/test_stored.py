@@ -109,7 +109,7 @@ def lose_metadata_while_workers_are_off(cluster, count):
 @pytest.mark.parametrize("stored", [FOLDER / "format-4.tar.xz"], indirect=True)
 def test_a_stored_backup_knows_a_machine_that_is_off(stored, tmp_path):
     lose_metadata_while_workers_are_off(stored, 1)
-    stored.run("restore", tmp_path / "backup.json")
+    stored.run("restore", tmp_path / "backup.json", "--machines=3")
     assert [worker["live"] for worker in stored.json("workers")["workers"]] == [True, True, False]
 
 
@@ -121,7 +121,7 @@ def test_a_backup_that_counts_no_machines_still_waits_for_most(stored, tmp_path)
         assert any(b"only 1 of 3 do" in line for line in restore.stderr)
         restore.kill()
     stored.workers[-1].resume()
-    stored.run("restore", tmp_path / "backup.json")
+    stored.run("restore", tmp_path / "backup.json", "--machines=3")
 
 
 @pytest.mark.parametrize("stored", [FOLDER / "0.4.0.tar.xz"], indirect=True)

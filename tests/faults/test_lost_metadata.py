@@ -4,10 +4,11 @@ import subprocess
 from urllib.parse import urlsplit
 
 import pytest
+from held_exports import hold_an_export
 from open_bugs import within
 from restoring import lose_metadata, lose_metadata_while_off
 
-from harness import add_team, wait_until
+from harness import PATIENCE_S, add_team, wait_until
 
 
 @pytest.mark.parametrize("lists", ["kept", "missing, as under 0.4.0"])
@@ -64,6 +65,30 @@ def test_no_load_goes_into_an_upload_that_was_removed(start_cluster, tmp_path):
     assert cluster.run("cat", cluster.shuffle("web", "--seed=1")) == b"new\n"
 
 
+def test_a_load_ends_if_its_upload_is_withheld_meanwhile(start_cluster, tmp_path):
+    """The only disk that knows of the removal comes back during the last part."""
+    cluster = start_cluster(workers=1, coordinators=1)
+    add = "dataset", "add", "web", "-", "--format=lines"
+    cluster.run(*add, "--part=0/2", input=b"wrong\n")
+    cluster.run("backup", tmp_path / "backup")
+    cluster.run("dataset", "rm", "web")
+    cluster.down()
+    aside = (cluster.workers[0].dir / "revoked").rename(tmp_path / "aside")
+    lose_metadata(cluster)
+    cluster.run("restore", tmp_path / "backup")
+    with cluster.start(*add, "--part=1/2", stdin=subprocess.PIPE) as load:
+        load.stdin.write(b"a record\n" * 500_000)
+        load.stdin.flush()
+        cluster.workers[0].kill()
+        aside.rename(cluster.workers[0].dir / "revoked")
+        cluster.up()
+        try:
+            wait_until(lambda: b"withheld" in cluster.run("dataset", "list"), "the disk is heard")
+            assert b"was removed" in load.communicate(timeout=PATIENCE_S)[1]
+        finally:
+            load.kill()
+
+
 @pytest.mark.parametrize("later", ["load", "part", "job"])
 def test_a_backup_replaces_none_in_which_more_had_finished(start_cluster, tmp_path, later):
     cluster = start_cluster(workers=1, coordinators=1)
@@ -111,14 +136,7 @@ def test_a_backup_of_empty_metadata_does_not_hide_its_loss(start_cluster, tmp_pa
 
 def test_lost_metadata_withdraws_no_root(start_cluster, tmp_path):
     cluster = start_cluster(workers=1, coordinators=1)
-    team = add_team(cluster, "a")
-    cluster.run("team", "set", "a", "--root", tmp_path)
-    team.run("dataset", "add", "text", "-", input=b"one\n")
-    job = team.shuffle("text")
-    cluster.run("backup", tmp_path / "backup")
-    cluster.workers[0].pause()
-    request = "POST", f"/v1/jobs/{job}/export", {"path": str(tmp_path / "out")}
-    assert team.request(*request).status < 300
+    team, job = hold_an_export(cluster, tmp_path)
     for member in cluster.etcd:
         member.kill()
     for member in cluster.etcd:

@@ -57,7 +57,7 @@ def test_a_machine_that_is_off_during_a_restore_is_still_counted(start_cluster, 
     cluster.run("dataset", "add", "first", "-", input=b"a\n")
     cluster.run("backup", tmp_path / "backup.json")
     lose_metadata_while_the_last_worker_is_off(cluster)
-    cluster.run("restore", tmp_path / "backup.json")
+    cluster.run("restore", tmp_path / "backup.json", "--machines=3")
     for coordinator in cluster.coordinators:
         listed = cluster.request("GET", f"http://{coordinator.address}/v1/workers").body
         assert [worker["live"] for worker in json.loads(listed)["workers"]] == [True, True, False]
@@ -159,7 +159,7 @@ def test_a_withdrawal_outlasts_a_restore_after_the_cluster_has_grown(start_clust
     assert revoke.returncode == 0
     cluster.workers[0].kill()
     lose_metadata_while_the_last_worker_is_off(cluster)
-    cluster.run("restore", tmp_path / "backup.json")
+    cluster.run("restore", tmp_path / "backup.json", "--machines=1")
     assert team.request("GET", "/v1/jobs").status == 401
 
 

@@ -5,7 +5,7 @@ import hashlib
 import pytest
 from restoring import drained, lose_metadata, lose_metadata_while_off
 
-from harness import add_team, logged, wait_until
+from harness import Team, add_team, logged, wait_until, write_records
 
 
 def start(start_cluster, tmp_path, workers):
@@ -262,19 +262,18 @@ def test_a_restore_on_machines_that_were_cut_off_revives_no_token(
     assert team.request("GET", "/v1/jobs").status == 401
 
 
-def test_most_machines_are_given_up_only_once_a_coordinator_has_that(start_cluster, tmp_path):
-    cluster, _, _ = start(start_cluster, tmp_path, 3)
-    kept = cluster.coordinators[0].dir / "witnesses"
-    kept.unlink()
-    kept.mkdir()
-    kill(cluster.workers[1:])
-    with cluster.start("drain", "worker-1", "worker-2") as drain:
-        wait_until(lambda: len(drained(cluster)) == 2, "both are drained")
-        answer = cluster.request("PUT", "/v1/workers/worker-1/drain")
-        kept.rmdir()
-        drain.communicate()
-    assert (answer.status, drain.returncode) == (503, 0)
-    assert b"none can write to its folder" in answer.body
+def test_a_restore_waits_beside_a_witness_with_an_old_disk(start_cluster, tmp_path):
+    cluster = start_cluster(workers=3, coordinators=2)
+    team = add_team(cluster, "a")
+    cluster.run("backup", tmp_path / "backup")
+    rolled_back, knowing, unaware = cluster.workers
+    unaware.kill()
+    cluster.run("team", "revoke", "a", team.token)
+    kill([rolled_back, *cluster.coordinators])
+    (rolled_back.dir / "revoked").unlink()
+    lose_metadata_while_off(cluster, [knowing])
+    assert_restore_waits_for(cluster, [knowing], tmp_path / "backup")
+    assert team.request("GET", "/v1/jobs").status == 401
 
 
 def test_most_machines_serve_a_restore_that_is_given_their_number(start_cluster, tmp_path):
@@ -312,6 +311,28 @@ def test_a_namesake_inherits_no_dataset_that_a_restore_withholds(start_cluster, 
     lose_metadata(cluster)
     cluster.run("restore", tmp_path / "backup")
     assert heir.datasets() == []
+
+
+def test_a_team_that_was_removed_in_older_metadata_can_have_its_data_back(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=1)
+    team = add_team(cluster, "a")
+    cluster.run("team", "set", "a", "--root", tmp_path)
+    cluster.run("backup", tmp_path / "older")
+    team.run("dataset", "add", "text", write_records(tmp_path / "a.txt", [b"one\n"]), "--in-place")
+    job = team.shuffle("text")
+    cluster.run("backup", tmp_path / "newer")
+    lose_metadata(cluster)
+    cluster.run("restore", tmp_path / "older")
+    cluster.run("team", "rm", "a")
+    assert "no team named a" in cluster.fail("team", "token", "a")
+    lose_metadata(cluster)
+    cluster.run("restore", tmp_path / "newer")
+    assert "eshuf team token a" in cluster.fail("team", "add", "a")
+    again = Team(cluster, "a", cluster.json("team", "token", "a")["token"])
+    assert team.request("GET", "/v1/jobs").status == 401
+    assert "not under the roots" in again.fail("submit", "text", "--seed=2", "--wait")
+    cluster.run("team", "set", "a", "--root", tmp_path)
+    assert again.run("cat", job) == again.run("cat", again.shuffle("text", 2)) == b"one\n"
 
 
 def test_rm_removes_all_its_jobs_while_it_waits_for_witnesses(start_cluster, tmp_path):

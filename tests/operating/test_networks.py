@@ -7,7 +7,7 @@ import threading
 import time
 
 import pytest
-from networks import THREE_HOSTS, needs_root, run_isolated
+from networks import REPLACED_HOST, THREE_HOSTS, needs_root, run_isolated
 
 from harness import PATIENCE_S, Eshuf, write_records
 
@@ -194,21 +194,13 @@ def test_a_host_that_advertises_a_name_asks_the_others_where_it_leads(tmp_path):
 @needs_root
 def test_a_host_with_its_own_address_in_its_hosts_file_gives_way_to_its_replacement(tmp_path):
     script = """
-        cp hosts hosts2
-        start 3; start 4; start 2
-        healthy
-        kill $!; wait $!
-        name 5 3 4
-        start 5; replacement=$!
-        await etcd_rejoining log5
-        healthy
         start 2
         await node_replaced log2
         kill $replacement; wait $replacement
         sleep 7  # It looks twice, while the name leads to no process.
         grep -oE 'node_(replaced|started)' log2 | tail -1
     """
-    assert run_isolated(tmp_path, "", THREE_HOSTS + script) == b"node_replaced\n"
+    assert run_isolated(tmp_path, "", THREE_HOSTS + REPLACED_HOST + script) == b"node_replaced\n"
 
 
 @needs_root

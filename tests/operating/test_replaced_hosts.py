@@ -3,27 +3,19 @@
 import sys
 
 import older_release
-from networks import THREE_HOSTS, needs_root, run_isolated
+from networks import REPLACED_HOST, THREE_HOSTS, needs_root, run_isolated
 
 pytestmark = needs_root
 
 
 def test_a_replaced_host_that_boots_while_its_replacement_is_down_runs_nothing(tmp_path):
     script = """
-        cp hosts hosts2
-        start 3; start 4; start 2
-        healthy
-        kill $!; wait $!
-        name 5 3 4
-        start 5
-        await etcd_rejoining log5
-        healthy
         kill $!; wait $!
         rm log2; start 2
         await 'node_replaced\\|node_started' log2
         grep -m1 -oE 'node_(replaced|started)' log2
     """
-    first_event = run_isolated(tmp_path, "", THREE_HOSTS + script)
+    first_event = run_isolated(tmp_path, "", THREE_HOSTS + REPLACED_HOST + script)
     assert first_event == b"node_replaced\n"
 
 

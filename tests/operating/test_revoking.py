@@ -12,6 +12,7 @@ import urllib.parse
 from pathlib import Path
 
 import pytest
+from held_exports import hold_an_export
 
 from harness import PATIENCE_S, Team, add_team, wait_until, write_records
 
@@ -125,13 +126,7 @@ def test_files_in_place_are_not_read_once_their_root_is_withdrawn(start_cluster,
 
 def test_an_export_under_way_ends_with_its_root(start_cluster, tmp_path):
     cluster = start_cluster(workers=1, coordinators=1)
-    team = add_team(cluster, "a")
-    cluster.run("team", "set", "a", "--root", tmp_path)
-    team.run("dataset", "add", "text", "-", input=b"a\nb\n")
-    job = team.shuffle("text")
-    cluster.workers[0].pause()
-    answer = team.request("POST", f"/v1/jobs/{job}/export", {"path": str(tmp_path / "out")})
-    assert json.loads(answer.body)["state"] == "running"
+    hold_an_export(cluster, tmp_path)
     withdraw_unrecorded(cluster, "PATCH", "/v1/teams/a", {"roots": []})
     log = cluster.folder / "logs" / "coordinator-0.log"
     wait_until(lambda: "export_ended" in log.read_text(), "the export has ended")

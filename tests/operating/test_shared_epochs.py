@@ -101,8 +101,7 @@ def test_a_withdrawal_ends_the_jobs_that_have_not_committed(start_cluster, tmp_p
     assert other.run("cat", made) == other.run("cat", other.shuffle("owner/text", 2)) == b"a\n"
 
 
-@pytest.mark.parametrize("flag", ["--cache", "--in-place"])
-def test_a_team_stays_while_the_epochs_of_others_rest_on_its_roots(cluster, name, tmp_path, flag):
+def leave_an_epoch_on_the_roots(cluster, name, tmp_path, flag):
     owner, other = add_team(cluster, f"{name}-a"), add_team(cluster, f"{name}-b")
     cluster.run("team", "set", owner.name, "--root", tmp_path)
     owner.run("dataset", "add", "web", write_records(tmp_path / "a.txt", [b"a\n"]), flag)
@@ -110,6 +109,30 @@ def test_a_team_stays_while_the_epochs_of_others_rest_on_its_roots(cluster, name
     job = other.shuffle(f"{owner.name}/web")
     owner.run("dataset", "rm", "web")
     assert job in cluster.fail("team", "rm", owner.name)
+    return owner, other, job
+
+
+@pytest.mark.parametrize("flag", ["--cache", "--in-place"])
+def test_the_removal_of_a_team_without_roots_costs_others_no_epoch(start_cluster, tmp_path, flag):
+    """As after the withdrawal alone, the epoch can be read, and rebuilt once the root is back."""
+    cluster = start_cluster(workers=1, coordinators=1)
+    owner, other, job = leave_an_epoch_on_the_roots(cluster, "team", tmp_path, flag)
+    cluster.run("team", "set", owner.name, "--no-roots")
+    cluster.run("team", "rm", owner.name)
+    assert other.run("cat", job) == b"a\n"
+    cluster.workers[0].kill()
+    lost = [*cluster.workers[0].dir.rglob("segment-*"), *cluster.workers[0].dir.rglob("block-*")]
+    assert lost
+    for path in lost:
+        path.unlink()
+    cluster.up()
+    cluster.run("team", "add", owner.name, "--root", tmp_path)
+    assert other.run("cat", job) == b"a\n"
+
+
+@pytest.mark.parametrize("flag", ["--cache", "--in-place"])
+def test_a_team_stays_while_the_epochs_of_others_rest_on_its_roots(cluster, name, tmp_path, flag):
+    owner, other, job = leave_an_epoch_on_the_roots(cluster, name, tmp_path, flag)
     other.run("rm", job)
     cluster.run("team", "rm", owner.name)
 

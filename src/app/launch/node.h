@@ -46,4 +46,7 @@ NameLeads WhereNameLeads(const NodeOptions& options, const Settings& settings);
 // follows it. A node that is no named host becomes one as soon as one of the names leads to it.
 void RunNode(const LaunchFolder& folder, const NodeOptions& options, const std::string& secret);
 
+// The RPC address of a node's worker, as its name has it. Empty for any other name.
+std::string AddressOfWorker(const std::string& name);
+
 }  // namespace eshuf

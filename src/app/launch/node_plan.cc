@@ -3,6 +3,7 @@
 
 #include "app/launch/machine.h"
 #include "app/launch/node.h"
+#include "runtime/base/bytes.h"
 #include "runtime/base/error.h"
 #include "runtime/io/address.h"
 
@@ -166,6 +167,19 @@ Settings PlanNode(const NodeOptions& options) {
   settings.name_prefix = JoinAddress({settings.advertised_host, port}) + '-';
   if (port == kBasePortDefault) settings.name_prefix = settings.advertised_host + '-';
   return settings;
+}
+
+std::string AddressOfWorker(const std::string& name) {
+  const std::string infix = fmt::format("-{}-", NameOf(Role::kWorker));
+  const size_t at = name.rfind(infix);
+  if (at == std::string::npos) return "";
+  const std::optional<uint64_t> index = ParseWholeNumber(name.substr(at + infix.size()));
+  if (!index) return "";
+  HostAndPort node{name.substr(0, at), kBasePortDefault};
+  const bool has_port = name.starts_with('[') || std::ranges::count(node.host, ':') == 1;
+  if (has_port) node = SplitAddress(node.host);
+  node.port += kPortsPerBase + (2 * *index);
+  return JoinAddress(node);
 }
 
 }  // namespace eshuf

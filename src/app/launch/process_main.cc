@@ -14,6 +14,7 @@
 #include "app/launch/etcd_member.h"
 #include "app/launch/etcd_voters.h"
 #include "app/launch/machine.h"
+#include "app/launch/node.h"
 #include "app/launch/process_lock.h"
 #include "cluster/coordinator/coordinator.h"
 #include "cluster/coordinator/meta/etcd_damage.h"
@@ -177,6 +178,7 @@ void RunCoordinatorProcess(Process& process) {
                              .secret = process.secret,
                              .copies = settings.copies,
                              .address = AddressAt(base, kRpcPort),
+                             .address_of_worker = AddressOfWorker,
                              .certificate = CertificateOf(settings)};
   if (settings.forget_after_seconds != 0) options.forget_after = settings.forget_after_seconds * 1s;
   for (const std::string& each : settings.coordinators)

@@ -24,6 +24,8 @@ using nlohmann::json;
 
 constexpr Duration kLookLasts = 2s;
 constexpr Duration kProbePatience = 1500ms;
+constexpr Duration kGreetingPatience = 500ms;
+constexpr size_t kGreetedAtOnce = 16;
 constexpr Duration kReportPatience = 2s;
 constexpr int64_t kClockSlackSeconds = 60;  // The cluster's clock lags a little.
 constexpr size_t kNamesShownMax = 5;
@@ -53,6 +55,7 @@ class Look {
     steps.Spawn(Metadata());
     steps.Spawn(Coordinators());
     steps.Spawn(Paths());
+    steps.Spawn(OtherReleases());
     co_await steps.Join();
     Workers();
     Racks();
@@ -132,6 +135,34 @@ class Look {
     if (!probed.rack().empty()) hosts_by_rack_[probed.rack()].insert(address);
     NoteCertificate(probed.name(), probed);
     ++versions_[probed.version()];
+  }
+
+  // A worker of another release hangs up without a word, but its own greeting gives it away.
+  Task<> OtherReleases() {
+    std::vector<pb::Heartbeat> silent;
+    for (const auto& [name, member] : coordinator_->fleet.roster.ByName()) {
+      if (!member->live && !member->drains()) silent.push_back(member->heartbeat);
+    }
+    std::vector<std::string> others;
+    const auto greet = [&](size_t i) { return Greet(silent[i], others); };
+    Host& host = coordinator_->host;
+    (void)co_await Try(Within(host, kGreetingPatience, "silent workers",
+                              ForEach(host, silent.size(), kGreetedAtOnce, greet)));
+    if (others.empty()) co_return;
+    versions_["another"] += others.size();
+    std::ranges::sort(others);
+    ProblemWith("workers of another release", others);
+  }
+
+  Task<> Greet(const pb::Heartbeat& worker, std::vector<std::string>& others) {
+    pb::Peer peer = worker.peer();
+    if (peer.address().empty())
+      peer.set_address(coordinator_->options.address_of_worker(worker.name()));
+    if (peer.address().empty()) co_return;
+    const pb::Probe probe;
+    auto reply =
+        co_await Try(coordinator_->fleet.rpc.Ask<pb::ProbeReply>(peer, probe, kGreetingPatience));
+    if (!reply.ok() && IsOtherRelease(reply.error())) others.push_back(worker.name());
   }
 
   Task<> Paths() {

@@ -120,13 +120,18 @@ NewToken MakeToken(CoordinatorContext& coordinator, const ApiCall& call, pb::Tok
   return {.hash = hash, .record = record, .answer = answer, .event = event};
 }
 
+StoredTeam NewTeam(Host& host, const std::string& name) {
+  StoredTeam team;
+  team.record.set_name(name);
+  team.record.set_id(host.Random() | 1);
+  return team;
+}
+
 Task<HttpResponse> Add(CoordinatorContext& coordinator, const ApiCall& call) {
   const nlohmann::json body = call.Json();
   if (auto earlier = co_await EarlierAnswer(coordinator.catalog.meta, call))
     co_return WithToken(coordinator, call, *earlier);
-  StoredTeam team;
-  team.record.set_name(body.value("name", ""));
-  team.record.set_id(coordinator.host.Random() | 1);
+  StoredTeam team = NewTeam(coordinator.host, body.value("name", ""));
   co_await ApplySettings(body, team.record, coordinator.host);
   pb::TokenRecord first;
   first.set_team(team->name());
@@ -232,8 +237,13 @@ Task<HttpResponse> AddToken(CoordinatorContext& coordinator, const ApiCall& call
   }
   if (auto earlier = co_await EarlierAnswer(coordinator.catalog.meta, call))
     co_return WithToken(coordinator, call, *earlier);
+  Teams& teams = coordinator.catalog.teams;
+  if (call.caller.admin && (co_await Try(teams.Get(token.team()))).Is(ErrorKind::kNotFound)) {
+    const StoredTeam team = NewTeam(coordinator.host, token.team());
+    co_await teams.Reinstate(team, NoteTeam(coordinator, call, "team.added", team.record));
+  }
   const NewToken made = MakeToken(coordinator, call, token);
-  co_await coordinator.catalog.teams.AddToken(
+  co_await teams.AddToken(
       made.hash, made.record,
       WithAnswer(call, made.answer, coordinator.catalog.events.Note(made.event)));
   co_return WithToken(coordinator, call, made.answer);

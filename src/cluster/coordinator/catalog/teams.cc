@@ -144,12 +144,20 @@ Task<bool> Teams::Put(StoredTeam team, MetaTransaction note) {
     if (co_await meta_->Get(keys::Of(keys::kTeams, team->name()))) co_return false;
     throw Error(ErrorKind::kConflict,
                 "a restore has brought back datasets or jobs of the removed team {0}: remove them "
-                "first, with `eshuf dataset rm {0}/NAME` and `eshuf rm`",
+                "first, with `eshuf dataset rm {0}/NAME` and `eshuf rm`, or bring that team back "
+                "with `eshuf team token {0}`",
                 team->name());
   }
   AddReplacement(team, note);
   note.puts.push_back({keys::Of(keys::kQuotas, team->name()), ""});  // Its usage may be outdated.
   co_return (co_await meta_->Commit(std::move(note))).has_value();
+}
+
+Task<> Teams::Reinstate(StoredTeam team, MetaTransaction note) {
+  CheckName("team", team->name());
+  if (team->name() == kAdminTeam || !co_await HasData(*meta_, team->name())) co_return;
+  AddReplacement(team, note);
+  co_await meta_->Commit(std::move(note));
 }
 
 Task<> Teams::Remove(std::string name, MetaTransaction note) {

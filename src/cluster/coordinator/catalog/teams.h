@@ -38,6 +38,9 @@ class Teams {
   // new team would inherit data.
   Task<bool> Put(StoredTeam team, MetaTransaction note = {});
 
+  // Adds a removed team again, but only if a restore has brought back data of its name.
+  Task<> Reinstate(StoredTeam team, MetaTransaction note);
+
   // With its tokens, and what is shared with it. Throws kConflict while it has datasets or jobs.
   Task<> Remove(std::string name, MetaTransaction note = {});
 

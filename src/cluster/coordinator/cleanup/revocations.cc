@@ -115,8 +115,10 @@ Task<> Exchange(CoordinatorContext& coordinator, Told& told) {
 Task<> CatchUp(CoordinatorContext& coordinator, Told& told) {
   TokenTable& table = coordinator.catalog.teams.table();
   co_await table.Refresh();
-  Told now = table.empty() ? Told() : told;
-  if (!table.empty()) co_await Exchange(coordinator, now);
+  const bool is_blank =
+      table.empty() && !co_await coordinator.catalog.meta.Get(keys::Of(keys::kLastRestore));
+  Told now = is_blank ? Told() : told;
+  if (!is_blank) co_await Exchange(coordinator, now);
   told = std::move(now);
 }
 

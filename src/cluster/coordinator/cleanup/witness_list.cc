@@ -12,7 +12,6 @@ namespace {
 
 constexpr size_t kAskedAtOnce = 128;
 constexpr Duration kPatience = 2s;
-constexpr WorkerId kAnyCoordinator{0};
 
 // Its revision is 0 if it is missing.
 template <typename Message>
@@ -70,7 +69,7 @@ struct Keeper {
   std::optional<pb::KeptWitnesses> answer;
 
   [[nodiscard]] WorkerId worker() const { return WorkerId(peer.id()); }
-  [[nodiscard]] bool is_coordinator() const { return worker() == kAnyCoordinator; }
+  [[nodiscard]] bool is_coordinator() const { return peer.id() == 0; }
 };
 
 Task<std::vector<Keeper>> LiveKeepers(CoordinatorContext& coordinator) {
@@ -141,12 +140,6 @@ Task<> Settle(MetaStore& meta, const pb::Register& last, const pb::Register& pre
   }
   if (AreSame(last, present)) co_return;
   RequireWitnessOfEachBackup(WithBackup({}, ClusterOf(last)), workers, machines);
-  if (2 * MachinesAmong(Listed(last), recorded).size() < ClusterOf(last).machines &&
-      !recorded.contains(kAnyCoordinator)) {
-    throw Error(ErrorKind::kUnavailable,
-                "a restore could bring it back until a coordinator has recorded that most machines "
-                "were given up, and none can write to its folder");
-  }
   const auto replace = [&](pb::Witnesses& list) { *list.mutable_present() = present; };
   // If etcd is full, the last list only goes on counting.
   (void)co_await Try(Change<pb::Witnesses>(meta, keys::kWitnesses, replace));
@@ -186,16 +179,9 @@ void RequireMostOfList(const pb::Witnesses& list, const MachineOfWorker& heard,
   RequireMostMachines(counted, former);
 }
 
-// A machine that was given up while it was off or cut off does not know so. Some coordinator does,
-// but it may be any one, and a single folder may have come back old.
-bool MayAllBeOutdated(const std::vector<Keeper>& keepers, size_t coordinators) {
-  const size_t with_lists = std::ranges::count_if(keepers, [](const Keeper& keeper) {
-    return keeper.is_coordinator() && keeper.answer && keeper.answer->has_witnesses();
-  });
-  return with_lists < std::max<size_t>(coordinators, 2);
-}
-
-// The operator's count stands in for the absent, unless it shows that some who answer have left.
+// A machine does not know that it was given up while it was cut off, or that its disk is an old
+// one. The operator's count stands in for the absent, unless it shows that some who answer have
+// left.
 void RequireWholeList(const pb::Witnesses& list, const MachineOfWorker& heard,
                       const MachineOfWorker& staying, const FormerCluster& former) {
   const MachineOfWorker listed = Listed(list.present());
@@ -205,11 +191,10 @@ void RequireWholeList(const pb::Witnesses& list, const MachineOfWorker& heard,
   if (absent.empty()) return;
   if (!former.recounted) {
     throw Error(ErrorKind::kUnavailable,
-                "{} more machine(s), such as {}, must answer, since the others cannot tell whether "
-                "the cluster went on without them. If you cannot start them, stop all machines "
-                "that were drained or forgotten, and give the number of the rest, on or off, with "
-                "--machines",
-                absent.size(), *absent.begin());
+                "{} more machine(s) of {}, such as {}, must answer, since they alone may know what "
+                "ended after the backup. If you cannot start them, stop all machines that were "
+                "drained or forgotten, and give the number of the rest, on or off, with --machines",
+                absent.size(), MachinesOf(listed).size(), *absent.begin());
   }
   const size_t members = MachinesAmong(listed, staying).size();
   if (members <= former.machines) return;
@@ -259,12 +244,10 @@ Task<> RequireWitnesses(CoordinatorContext& coordinator, std::set<WorkerId> reco
     });
     co_await AskAll(coordinator, keepers, &list);
     for (const Keeper& keeper : keepers) {
-      if (keeper.answer) recorded.insert(keeper.worker());
-      if (!keeper.answer && !keeper.is_coordinator()) recorded.erase(keeper.worker());
+      if (!keeper.answer) recorded.erase(keeper.worker());
     }
   }
   co_await Settle(meta, last, present, recorded, ending);
-  recorded.erase(kAnyCoordinator);
   if (recorded.empty() && !coordinator.fleet.roster.ByName().empty()) {
     throw Error(ErrorKind::kUnavailable,
                 "a restore could bring it back until a worker has recorded that, and none answers");
@@ -298,7 +281,6 @@ Task<> HearWitnesses(CoordinatorContext& coordinator, const std::set<WorkerId>& 
   RequireMostMachines(heard, backup);
   if (former.provisional) co_return;
   for (const auto& [bytes, list] : lists) RequireMostOfList(list, heard, staying, former);
-  if (!MayAllBeOutdated(keepers, coordinator.options.all_addresses.size())) co_return;
   for (const auto& [bytes, list] : lists) RequireWholeList(list, heard, staying, former);
 }
 

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,10 @@ struct CoordinatorOptions {
 
   // The same of all the cluster's coordinators, whether they run or not.
   std::vector<std::string> all_addresses;
+
+  // The RPC address of a worker that has not been heard, or nothing if its name does not tell.
+  std::function<std::string(const std::string& name)> address_of_worker =
+      [](const std::string& /*name*/) { return ""; };
 
   CertificateState certificate;  // Of the API.
 
