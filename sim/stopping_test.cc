@@ -61,6 +61,7 @@ Task<> StopInAnyOrder(Duration spread, Duration limit, Cluster& cluster, ApiClie
   co_await AddDataset(api, "data", 100'000, 10);
   Dice& dice = cluster.world.dice();
   Duration last{};
+  Duration for_the_dead{};
   const auto some_time = [&] {
     const Duration time = spread * dice.Below(100) / 100;
     last = std::max(last, time);
@@ -71,6 +72,7 @@ Task<> StopInAnyOrder(Duration spread, Duration limit, Cluster& cluster, ApiClie
   for (size_t host = 0; host < cluster.coordinators.size(); ++host) {
     if (host == 2 && dice.Percent(50)) {
       cluster.coordinators[host].Halt(true);
+      for_the_dead = kStayerSilenceMax;
     } else {
       nodes.StopHost(host, some_time(), hosts_drain);
     }
@@ -78,11 +80,12 @@ Task<> StopInAnyOrder(Duration spread, Duration limit, Cluster& cluster, ApiClie
   for (size_t machine = 0; machine < cluster.plan.machines; ++machine) {
     if (machine == 0 && dice.Percent(30)) {
       Destroy(cluster, machine);
+      for_the_dead = kStayerSilenceMax;
     } else {
       nodes.StopMachine(machine, some_time());
     }
   }
-  co_await nodes.AllStopWithin(last + limit);
+  co_await nodes.AllStopWithin(std::max(last, for_the_dead) + limit);
 }
 
 void StopClusters(Duration spread, Duration limit) {
@@ -94,8 +97,9 @@ void StopClusters(Duration spread, Duration limit) {
 
 TEST(Stopping, NodesThatAreSignalledTogetherStopInSeconds) { StopClusters(4s, 15s); }
 
-TEST(Stopping, OtherwiseTheyStopAMinuteAfterTheLastSignal) {
-  for (const Duration spread : {20s, 120s}) StopClusters(spread, kHostRestartMax + 15s);
+TEST(Stopping, OtherwiseTheyFirstGiveTheOthersTimeToComeBack) {
+  for (const Duration spread : {20s, 120s})
+    StopClusters(spread, kStayerSilenceMax + kHostRestartMax + 15s);
 }
 
 // Either all machines have notice, or the host stays away for longer than it could then.
@@ -126,6 +130,31 @@ TEST(Stopping, ARestartOfTheOnlyHostEndsNoNotice) {
   PlaySeeds(plan, std::bind_front(RestartTheOnlyHost, 3, 20s, 10min));
 }
 
+// The host does not drain, and the machines are signalled just before it goes.
+Task<> LoseSightOfTheOneThatStays(Duration from, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 20);
+  const size_t blocks = PlacesOf(cluster, kBlocks).size();
+  Nodes nodes(cluster);
+  nodes.StopHost(0, 0s, /*drains=*/false);
+  for (const size_t machine : {0, 1, 2}) nodes.StopMachine(machine, 4s);
+  co_await cluster.client.Sleep(from);
+  WorkerOn(cluster, 3).Halt(false);
+  co_await cluster.client.Sleep(25s);
+  WorkerOn(cluster, 3).Resume(false);
+  co_await cluster.client.Sleep(2min);
+  cluster.coordinators.front().Resume(false);
+  co_await nodes.AllStopWithin(1min);
+  for (const size_t machine : {0, 1, 2}) Destroy(cluster, machine);
+  EXPECT_EQ(PlacesOf(cluster, kBlocks).size(), blocks);
+}
+
+TEST(Stopping, AWorkerThatIsBrieflySilentStillStays) {
+  for (const Duration from : {0s, 8s}) {
+    PlaySeeds({.machines = 4, .coordinators = 1, .copies = 1},
+              std::bind_front(LoseSightOfTheOneThatStays, from));
+  }
+}
+
 Task<> StopAHostBesideAHaltedOne(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 100'000, 10);
   cluster.coordinators[1].Halt(true);
@@ -141,6 +170,23 @@ Task<> StopAHostBesideAHaltedOne(Cluster& cluster, ApiClient& api) {
 
 TEST(Stopping, AHostStaysForDrainsThatHaveNoMajorityWithoutIt) {
   PlaySeeds({.coordinators = 3}, StopAHostBesideAHaltedOne);
+}
+
+Task<> PauseTheHostThatStays(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 10);
+  Nodes nodes(cluster);
+  for (const size_t index : {0, 1}) {
+    nodes.StopHost(index, 0s);
+    nodes.StopMachine(index, 0s);
+  }
+  co_await cluster.client.Sleep(2s);
+  ++cluster.coordinators[2].process.pauses;
+  co_await cluster.client.Sleep(25s);
+  EXPECT_EQ(nodes.running(), 4);
+}
+
+TEST(Stopping, AHostThatIsBrieflySilentStillStays) {
+  PlaySeeds({.machines = 2, .coordinators = 3}, PauseTheHostThatStays);
 }
 
 enum class Hosts : uint8_t { kStop, kCrash };

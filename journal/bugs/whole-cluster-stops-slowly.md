@@ -7,14 +7,14 @@ metadata host made them stop undrained.
 
 **Cause.** Only a coordinator could say that all were stopping. So nobody could once the hosts had gone, and a host that would be back at once said it too.
 
-**Fix.** There is one rule: a node gives up only if the last word of most hosts was a farewell, and no host or worker answers that it stays. A node that drains follows every coordinator while it runs. A
+**Fix.** There is one rule: a node gives up only if the last word of most hosts was a farewell, and every other host and worker has had notice or has been silent for 30 s. A node that drains follows every coordinator while it runs. A
 host says farewell with or without the flag, and names the workers that still stay, which a node then asks itself. A node that was not signalled within 5 s of the hosts gives them a minute to come back.
-A host waits for the drains of others only if they have no majority without it.
+A host waits for the drains of others, unless most hosts stay and all members of etcd vote.
 
 **Tests.** `sim/stopping_test.cc` draws the order and times of the signals, with dead machines and with hosts that do not drain. `tests/operating/test_notices.py` has the cases on real processes, also with
 a SIGTERM that reaches every child. `Notice.WaitsForASuccessorWhenAllWorkersHaveIt` gives its host 10 s again.
 
-**Cost.** Each node asks each coordinator twice a second, as each worker does. A metadata host without the flag takes up to 5 s to stop if any node has it, or if its coordinator is down.
+**Cost.** Each node asks each coordinator twice a second, as each worker does. A metadata host without the flag takes up to 5 s to stop if any node has it, or if its coordinator is down. A stop takes up to 90 s if its signals were far apart, and 30 s if a machine has just died, or stopped unheard.
 
 **What no rule can tell apart.**
 
@@ -24,3 +24,9 @@ a SIGTERM that reaches every child. `Notice.WaitsForASuccessorWhenAllWorkersHave
 
 **What failed.** At first a host left 2 s after its own coordinator's first farewell. When the children got the signal too, the restarted coordinators answered one node too late, and it waited
 for its whole notice. A host now stays until each node that is asking has confirmed the farewell.
+
+An independent tester (a model) then lost data in two ways with the first form of the rule, which no release had. A worker or host that missed one question counted as stopped, so a pause of 4 s
+ended notices. And a host left while another's coordinator answered, although that one's etcd hung. The tester also showed that a coordinator which started without a quorum wiped the news of a maintenance.
+
+**Still open.** A node that has started since the hosts stopped, or was paused through their farewell, uses its whole notice. The first also knows no id by which to tell its workers, so it holds up all others.
+No data is at risk, and SIGINT ends it. `tests/open/test_open_stopping.py` is expected to fail.

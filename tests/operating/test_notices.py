@@ -105,6 +105,20 @@ def test_the_hosts_wait_for_a_node_that_is_signalled_a_little_late(start):
     await_stop(nodes, *nodes.running)
 
 
+def test_a_host_stays_while_drains_need_its_member_of_etcd(start):
+    nodes = start(named=3, workers=1)
+    member = nodes.processes(1, "etcd")[0]
+    member.pause()
+    try:
+        for index in 0, 3:
+            nodes.running[index].terminate()
+        with pytest.raises(subprocess.TimeoutExpired):
+            nodes.running[0].wait(10)
+    finally:
+        member.resume()
+    await_stop(nodes, 0)
+
+
 def test_eight_of_nine_machines_leave_in_two_turns(start):
     nodes = start(named=1, workers=9)
     for turn in range(1, 6), range(6, 9):
@@ -134,6 +148,18 @@ def test_nodes_in_maintenance_can_be_stopped_after_the_metadata_hosts(start):
     for index in 0, 1:
         nodes.running[index].terminate()
         await_stop(nodes, index)
+
+
+def test_also_if_one_of_three_is_back_without_a_quorum(start):
+    nodes = start(named=3, workers=2)
+    nodes.run("maintain", f"{nodes.host(3)}-worker-0", "--for=1h")
+    for index in range(3):
+        nodes.running[index].terminate()
+    await_stop(nodes, *range(3))
+    launch(nodes, 0)
+    time.sleep(4)
+    nodes.running[3].terminate()
+    await_stop(nodes, 3)
 
 
 def test_a_node_that_holds_nothing_needs_no_coordinator_to_stop(make_nodes):

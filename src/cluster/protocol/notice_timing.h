@@ -24,6 +24,9 @@ inline constexpr Duration kOwnCoordinatorPatience = 15s;
 // Metadata hosts that were not stopped at once with a node may only be restarting for this long.
 inline constexpr Duration kHostRestartMax = 60s;
 
+// A worker or host that has not said that it stops stays, until it has been silent for this long.
+inline constexpr Duration kStayerSilenceMax = 30s;
+
 // A node that reaches a coordinator has its news within this time.
 inline constexpr Duration kNodesHearWithin = 2 * kHeartbeatInterval;
 

@@ -25,17 +25,10 @@ pb::Peer PeerAt(const std::string& address) {
 std::vector<pb::Peer> Named(const auto& hosts, const auto& field) {
   std::map<uint64_t, pb::Peer> by_id;
   for (const auto& host : hosts) {
-    for (const pb::Peer& worker : field(host.last_word)) by_id[worker.id()] = worker;
+    for (const pb::Peer& worker : field(host.last_word)) by_id[worker.id()].MergeFrom(worker);
   }
   const auto workers = std::views::values(by_id);
   return {workers.begin(), workers.end()};
-}
-
-Task<> AskUnlessOneStays(RpcClient& rpc, pb::Peer worker, bool& one_stays) {
-  if (one_stays) co_return;
-  const pb::AskWhetherStaying question;
-  auto answer = co_await Try(rpc.Ask<pb::Staying>(worker, question, kNoticePatience));
-  one_stays |= answer.ok() && answer.value().stays();
 }
 
 struct StayingService {
@@ -59,7 +52,10 @@ Task<> ServeNotices(WorkerContext& worker) {
 }
 
 NoticeGiver::NoticeGiver(RpcClient& rpc, LeavingNode node)
-    : rpc_(&rpc), host_(&rpc.host()), node_(std::move(node)), hosts_(node_.coordinators.size()) {}
+    : rpc_(&rpc),
+      host_(&rpc.host()),
+      node_(std::move(node)),
+      hosts_(node_.coordinators.size(), {.heard = host_->Now()}) {}
 
 // Each by itself, so that a dead one hides no farewell of another.
 Task<> NoticeGiver::FollowHosts() {
@@ -86,9 +82,12 @@ Task<> NoticeGiver::Follow(size_t index) {
 void NoticeGiver::Note(MetadataHost& from, pb::NoticeReply word) {
   const Instant now = host_->Now();
   from.maintained_until = now + (word.maintenance_seconds() * 1s);
-  for (MetadataHost& any : hosts_)
-    any.maintained_until = std::min(any.maintained_until, from.maintained_until);
+  for (MetadataHost& any : hosts_) {
+    if (word.has_maintenance_seconds())
+      any.maintained_until = std::min(any.maintained_until, from.maintained_until);
+  }
   from.last_word = std::move(word);
+  from.heard = now;
   stops_with_the_hosts_ |= from.left() && given_at_ && now - *given_at_ <= kStopSpread;
   stops_with_the_hosts_ &= MostHosts(&MetadataHost::left);
   if (!HostsStop()) all_stop_since_.reset();
@@ -175,7 +174,8 @@ Task<> NoticeGiver::StayForOthers() {
     if (own.answers == true) {
       answered = now;
       const bool more_may_stop = now - began < kStopSpread && (drains_ || word.others_listen());
-      const bool is_needed = word.others_wait() && !MostHosts(&MetadataHost::stays);
+      const bool is_spare = word.all_members_vote() && MostHosts(&MetadataHost::stays);
+      const bool is_needed = word.others_wait() && !is_spare;
       is_free = word.others_know() && (all_stop_since_ || (!more_may_stop && !is_needed));
     }
     if (is_free && drain_is_over_) co_return;
@@ -193,9 +193,8 @@ Task<> NoticeGiver::TellOwnWorkers() {
 
 Task<> NoticeGiver::WatchForAStop() {
   for (;; co_await host_->Sleep(kHeartbeatInterval)) {
-    bool all_stop = HostsStop();
-    if (all_stop) all_stop = !co_await AnyWorkerStays();
-    if (all_stop && HostsStop()) {
+    const bool any_stays = co_await AnyStays();
+    if (!any_stays && HostsStop()) {
       all_stop_since_ = all_stop_since_.value_or(host_->Now());
     } else {
       all_stop_since_.reset();
@@ -204,13 +203,32 @@ Task<> NoticeGiver::WatchForAStop() {
   }
 }
 
-Task<bool> NoticeGiver::AnyWorkerStays() {
-  const std::vector workers = Named(hosts_, [](const auto& last) { return last.staying(); });
-  bool one_stays = false;
-  co_await ForEach(*host_, workers.size(), kAskedAtOnce, [&](size_t index) {
-    return AskUnlessOneStays(*rpc_, workers[index], one_stays);
-  });
-  co_return one_stays;
+Task<bool> NoticeGiver::AnyStays() {
+  const auto staying = [](const auto& last) { return last.staying(); };
+  const std::vector workers = Named(hosts_, staying);
+  bool one_stays = !HostsStop();
+  co_await ForEach(*host_, workers.size(), kAskedAtOnce,
+                   [&](size_t index) { return AskUnlessOneStays(workers[index], one_stays); });
+  if (one_stays) {
+    stopped_from_.clear();
+    co_return true;
+  }
+  const auto may_stay = [this](const pb::Peer& one) {
+    return !stopped_from_.contains(one.id()) || host_->Now() < stopped_from_.at(one.id());
+  };
+  co_return std::ranges::any_of(Named(hosts_, staying),
+                                may_stay);  // The hosts may know more by now.
+}
+
+// One that its coordinator knew only from the register has no address.
+Task<> NoticeGiver::AskUnlessOneStays(pb::Peer worker, bool& one_stays) {
+  stopped_from_.try_emplace(worker.id(), host_->Now() + kStayerSilenceMax);
+  if (one_stays || worker.address().empty()) co_return;
+  const pb::AskWhetherStaying question;
+  auto answer = co_await Try(rpc_->Ask<pb::Staying>(worker, question, kNodesHearWithin));
+  if (!answer.ok()) co_return;
+  one_stays |= answer.value().stays();
+  stopped_from_[worker.id()] = Instant::min();
 }
 
 bool NoticeGiver::MostHosts(const std::function<bool(const MetadataHost&)>& are_so) const {
@@ -218,7 +236,9 @@ bool NoticeGiver::MostHosts(const std::function<bool(const MetadataHost&)>& are_
 }
 
 bool NoticeGiver::HostsStop() const {
-  const auto may_stay = [](const MetadataHost& one) { return one.answers != false && !one.left(); };
+  const auto may_stay = [this](const MetadataHost& one) {
+    return !one.left() && (one.answers != false || host_->Now() - one.heard < kStayerSilenceMax);
+  };
   return MostHosts(&MetadataHost::left) && std::ranges::none_of(hosts_, may_stay);
 }
 

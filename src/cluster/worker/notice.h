@@ -1,12 +1,13 @@
 // How a node has its workers drained before it stops.
 //
 // It gives up early only if the whole cluster has been told to stop: the last word of most metadata
-// hosts was a farewell, and no host or worker answers that it stays. Silence is no farewell, and a
-// lack of workers is no reason either, since a successor may be about to join.
+// hosts was a farewell, and every other host and worker has had notice or is long silent. A lack
+// of workers alone is no reason, since a successor may be about to join.
 #pragma once
 
 #include <cstddef>
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -41,6 +42,7 @@ class NoticeGiver {
  private:
   struct MetadataHost {
     pb::NoticeReply last_word;
+    Instant heard;
     Instant maintained_until = Instant::min();  // By that, unless a later word ends it sooner.
     std::optional<bool> answers;                // No value before it has been given the notice.
 
@@ -52,7 +54,8 @@ class NoticeGiver {
   void Note(MetadataHost& from, pb::NoticeReply word);
   Task<> TellOwnWorkers();
   Task<> WatchForAStop();
-  Task<bool> AnyWorkerStays();
+  Task<bool> AnyStays();
+  Task<> AskUnlessOneStays(pb::Peer worker, bool& one_stays);
   Task<std::string> WhatIsAwaited();
   Task<> Drain();
   Task<> StayForOthers();
@@ -67,6 +70,7 @@ class NoticeGiver {
   LeavingNode node_;
   uint64_t id_ = host_->Random();
   std::vector<MetadataHost> hosts_;
+  std::map<uint64_t, Instant> stopped_from_;  // By worker, while none says that it stays.
   std::optional<Instant> given_at_;
   std::optional<Instant> all_stop_since_;
   bool stops_with_the_hosts_ = false;

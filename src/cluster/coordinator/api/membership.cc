@@ -54,6 +54,7 @@ class Membership {
     tasks.Spawn(register_.Run());
     tasks.Spawn(KeepBindingOldDrains(*coordinator_));
     tasks.Spawn(Repeat(kDrainsPeriod, &Membership::ReadDrains));
+    tasks.Spawn(Repeat(kDrainsPeriod, &Membership::SurveyMembers));
     tasks.Spawn(Repeat(kForgettingPeriod, &Membership::Forget));
     tasks.Spawn(Repeat(kForgettingPeriod, &Membership::DropEndedMaintenance));
     co_await tasks.Join();
@@ -128,19 +129,30 @@ class Membership {
       if (worker->duty == Duty::kMaintained)
         ends.push_back(roster_->maintenance().at(worker->id()));
     }
-    if (!ends.empty() && std::cmp_equal(ends.size(), notice.workers_size()))
-      reply.set_maintenance_seconds(std::ranges::min(ends) - roster_->clock().UnixSeconds());
+    if (roster_->Machines() == kEverSoMany) return;
+    const bool all_are = !ends.empty() && std::cmp_equal(ends.size(), notice.workers_size());
+    reply.set_maintenance_seconds(all_are ? std::ranges::min(ends) - roster_->clock().UnixSeconds()
+                                          : 0);
   }
 
   void AddFarewell(pb::NoticeReply& reply) const {
     reply.set_farewell(true);
-    for (const Member* const worker : roster_->Usable()) {
-      if (!worker->gave_notice) *reply.add_staying() = worker->peer();
+    for (const auto& [name, worker] : roster_->ByName()) {
+      const bool is_gone = worker->silent_ticks * kReviewInterval >= kStayerSilenceMax;
+      if (!worker->gave_notice && !worker->drains() && !is_gone)
+        *reply.add_staying() = worker->peer();
     }
+    reply.set_all_members_vote(all_members_vote_);
     reply.set_others_listen(!listeners_.empty());
     reply.set_others_know(
         std::ranges::none_of(std::views::values(listeners_), &OtherNode::needs_farewell));
     reply.set_others_wait(coordinator_->host.Now() < others_wait_until_);
+  }
+
+  Task<> SurveyMembers() {
+    if (coordinator_->host.Now() >= stopping_until_) co_return;
+    const std::vector<MetaMember> members = co_await meta_->Members();
+    all_members_vote_ = std::ranges::all_of(members, &MetaMember::votes);
   }
 
   // Once for all the nodes that ask, since a third of the cluster may.
@@ -203,6 +215,7 @@ class Membership {
   Instant stopping_until_ = Instant::min();  // Its own node's notice lapses like any other.
   std::map<uint64_t, OtherNode> listeners_;
   Instant others_wait_until_ = Instant::min();
+  bool all_members_vote_ = false;
   nlohmann::json drains_ = nlohmann::json::object();  // As in the healer's report.
 };
 
