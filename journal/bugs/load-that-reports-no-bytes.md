@@ -21,7 +21,7 @@ exact, but are a new stored format.
 
 **Cost.** Such a renewal may wait 0.2 s. Workers open each file of the upload, for at most a fifth of the time.
 
-**A second fix.** A load that reported nothing was still refused only at twice the room that was left. A count below half of the workers' sum cannot be true, so the whole sum is then charged, unless the part has another load.
+**A second fix.** A load that reported nothing was still refused only at twice the room that was left. A count below half of the workers' sum cannot be true, so the whole sum is then charged.
 
 **Open.** A client that reports at least half is believed until its part ends, where it is refused. An exact count needs the names of all blocks from all workers at each renewal. One that also lies to the workers is refused at twice
 the disk that honest records of one byte could take. Its last pass then still lasts for two minutes. One case of the test is expected to fail.

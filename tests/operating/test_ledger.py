@@ -2,14 +2,17 @@
 
 import random
 import subprocess
+import time
+
+import pytest
 
 from harness import Team, wait_until
 
 ADD = "dataset", "add", "large", "-", "--format=lines"
 
 
-def start(start_cluster, quota, *flags, workers=1):
-    cluster = start_cluster(workers=workers, coordinators=1)
+def start(start_cluster, quota, *flags, workers=1, coordinators=1):
+    cluster = start_cluster(workers=workers, coordinators=coordinators)
     token = cluster.json("team", "add", "a", "--max-stored", quota, *flags)["token"]
     return cluster, Team(cluster, "a", token)
 
@@ -121,15 +124,26 @@ def test_a_commit_may_use_the_room_of_the_epoch_that_it_replaces(start_cluster):
     wait_until(lambda: stored_bytes(team) == 200_000, "the first epoch is removed")
 
 
-def test_a_load_that_fits_outlasts_a_killed_one_of_its_part(start_cluster):
-    _, team = start(start_cluster, "160MB")
-    with team.start(*ADD, "--part=1/2", stdin=subprocess.PIPE) as load:
-        send(load, megabytes(30))
+@pytest.mark.parametrize("coordinators", [1, 2])
+def test_a_load_that_fits_outlasts_a_killed_one_of_its_part(start_cluster, coordinators):
+    def begin(at):
+        env = team.environment | {"ESHUF_URL": f"http://{cluster.coordinators[at].address}"}
+        return team.start(*add, "--part=1/2", stdin=subprocess.PIPE, env=env)
+
+    def noise(count):  # What compresses would count for too little on the workers.
+        return b"x" * 1000 + random.randbytes(count * 10**6 - 1000)
+
+    add = *ADD[:-1], "--format=fixed:1000"
+    cluster, team = start(start_cluster, "160MB", coordinators=coordinators)
+    with begin(0) as load:
+        send(load, noise(30))
         wait_until(lambda: stored_bytes(team) > 0, "the load counts")
-        with team.start(*ADD, "--part=1/2", stdin=subprocess.PIPE) as killed:
-            send(killed, megabytes(150))
+        with begin(-1) as killed:
+            send(killed, noise(150))
             wait_until(lambda: stored_bytes(team) > 105e6, "the other counts")
             killed.kill()
-        team.run(*ADD, "--part=0/2", input=megabytes(60))
+        time.sleep(6)  # Nothing shows a renewal that changes nothing.
+        assert stored_bytes(team) <= 150e6
+        team.run(*add, "--part=0/2", input=noise(90))
         refusal = load.communicate()[1]
     assert load.returncode == 0, refusal

@@ -11,6 +11,7 @@ namespace eshuf {
 namespace {
 
 constexpr size_t kUploadsRememberedMax = 1024;
+constexpr size_t kLoadsRememberedMax = 16'384;  // More than an upload has parts.
 
 // That of coded records of one byte, with their sizes.
 constexpr double kRecordShareMin = 1.0 / (1 + CodingBytesMax(1, 1) + sizeof(uint32_t));
@@ -33,17 +34,22 @@ void LoadedBytes::NoteBlock(const pb::Blob& blob, uint64_t record_bytes) {
   seen.record_bytes += static_cast<double>(record_bytes);
 }
 
+void LoadedBytes::NoteStored(uint64_t load, const pb::Blob& blob) {
+  if (stored_bytes_.size() == kLoadsRememberedMax) stored_bytes_.clear();
+  stored_bytes_[{OwnerId(blob.owner()), load}] += blob.size();
+}
+
 // No more than the blocks' own bytes count, since a few that code very well may not be typical.
 Task<pb::LoadedBytes> LoadedBytes::Count(const pb::CountLoaded& request) {
   const OwnerId upload(request.upload());
   const auto& wanted = request.wanted();
-  uint64_t stored_bytes = 0;
+  uint64_t of_no_part = 0;
   std::vector<uint64_t> of_wanted(wanted.size());
   const auto add = [&](std::string_view name, uint64_t bytes) {
     const uint32_t part = PartOf(name);
     const auto found = std::ranges::lower_bound(wanted, part);
     if (part >= request.parts()) {
-      stored_bytes += bytes;
+      of_no_part += bytes;
     } else if (found != wanted.end() && *found == part) {
       of_wanted[found - wanted.begin()] += bytes;
     }
@@ -54,8 +60,12 @@ Task<pb::LoadedBytes> LoadedBytes::Count(const pb::CountLoaded& request) {
     share = std::clamp(seen->second.record_bytes / (seen->second.blob_bytes + 1), share, 1.0);
   }
   pb::LoadedBytes loaded;
-  loaded.set_record_bytes(static_cast<uint64_t>(share * static_cast<double>(stored_bytes)));
-  for (const uint64_t bytes : of_wanted) {
+  for (int index = 0; index < std::min(wanted.size(), request.loads_size()); ++index) {
+    const uint64_t of_part =
+        of_wanted[std::ranges::lower_bound(wanted, wanted[index]) - wanted.begin()] +
+        (of_no_part / request.parts());
+    const auto own = stored_bytes_.find({upload, request.loads(index)});
+    const uint64_t bytes = own == stored_bytes_.end() ? 0 : std::min(of_part, own->second);
     loaded.add_of_wanted(static_cast<uint64_t>(share * static_cast<double>(bytes)));
   }
   co_return loaded;

@@ -66,7 +66,9 @@ class LoadService {
     if (expires != 0 && expires < co_await worker_->server.TimeToJudge(expires)) {
       throw Error(ErrorKind::kDenied, "the list of roots has expired");
     }
-    co_await LoadUnit(*worker_, request, *turns_, caller.channel);
+    const OnStored on_stored =
+        std::bind_front(&LoadedBytes::NoteStored, &loaded_, caller.claims.load());
+    co_await LoadUnit(*worker_, request, *turns_, caller.channel, on_stored);
   }
 
   Task<> Find(const pb::FindLeft& request, Caller caller) {
@@ -113,6 +115,7 @@ class LoadService {
   }
 
   Task<> SendReceipt(const pb::Blob& blob, Caller caller) {
+    loaded_.NoteStored(caller.claims.load(), blob);
     pb::Receipt receipt;
     receipt.set_signature(LoadProofs(worker_->secret, OwnerId(blob.owner()))
                               .Copy(blob, worker_->id, worker_->state()));

@@ -143,16 +143,19 @@ class UnitCutter {
 };
 
 Task<> CutSteps(UnitReading& reading, const pb::SignedRoots& roots, UnitCutter& cutter,
-                Steps<pb::UnitStep>& steps, UnitOpener open) {
+                Steps<pb::UnitStep>& steps, const OnStored& on_stored, UnitOpener open) {
   const std::shared_ptr<void> turn(&cutter, std::mem_fn(&UnitCutter::Rest));
   co_await reading.Offload([&] { cutter.Rewind(roots); });
   for (pb::UnitStep step; !step.last(); steps.Add(step)) {
     co_await reading.Offload([&] { step = cutter.Next(open); });
+    for (const pb::LoadedBlock& loaded : step.found().blocks()) {
+      if (!loaded.block().blob().holders().empty()) on_stored(loaded.block().blob());
+    }
   }
 }
 
 Task<> Cut(WorkerContext& worker, const pb::LoadUnit& request, std::string dictionary,
-           ReadingTurns& turns, Steps<pb::UnitStep>& steps) {
+           ReadingTurns& turns, Steps<pb::UnitStep>& steps, const OnStored& on_stored) {
   const WorkerMemory memory{
       std::min(std::max(request.memory_bytes(), kWorkerMemoryMin), worker.memory.total_bytes)};
   UnitReading reading(turns, request.roots(), request.unit().extents(0).file().path(),
@@ -160,7 +163,7 @@ Task<> Cut(WorkerContext& worker, const pb::LoadUnit& request, std::string dicti
   UnitCutter cutter(worker, request, std::move(dictionary));
   const auto read = [&](const pb::SignedRoots& roots) {
     return WithRoomToRead(worker, request.format(), memory, [&](UnitOpener open) {
-      return CutSteps(reading, roots, cutter, steps, std::move(open));
+      return CutSteps(reading, roots, cutter, steps, on_stored, std::move(open));
     });
   };
   co_await reading.Run(read, /*takes_turns=*/request.keep() != pb::LoadUnit::IN_PLACE);
@@ -169,7 +172,7 @@ Task<> Cut(WorkerContext& worker, const pb::LoadUnit& request, std::string dicti
 }  // namespace
 
 Task<> LoadUnit(WorkerContext& worker, const pb::LoadUnit& request, ReadingTurns& turns,
-                Channel& caller) {
+                Channel& caller, const OnStored& on_stored) {
   if (request.unit().extents().empty()) throw Error(ErrorKind::kInvalid, "a unit has some file");
   if (request.dictionary_bytes() > kDictionaryBytesMax) {
     throw Error(ErrorKind::kInvalid, "a dictionary has at most {} bytes", kDictionaryBytesMax);
@@ -177,7 +180,8 @@ Task<> LoadUnit(WorkerContext& worker, const pb::LoadUnit& request, ReadingTurns
   std::string dictionary(request.dictionary_bytes(), '\0');
   co_await caller.ReceiveData(dictionary);
   Steps<pb::UnitStep> steps(worker.host);
-  co_await steps.SendWhile(Cut(worker, request, std::move(dictionary), turns, steps), caller);
+  co_await steps.SendWhile(Cut(worker, request, std::move(dictionary), turns, steps, on_stored),
+                           caller);
 }
 
 }  // namespace eshuf

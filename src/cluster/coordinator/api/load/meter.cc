@@ -24,18 +24,19 @@ constexpr Duration kPauseMax = 30s;
 constexpr uint64_t kSlackFactor = 2;
 constexpr uint64_t kSlackBytes = 128 * kKiB;
 
-// `bytes` is by part.
-Task<> AddWorker(RpcClient& rpc, pb::Peer worker, pb::CountLoaded request,
-                 std::map<uint32_t, uint64_t>& bytes) {
-  for (auto next = bytes.begin(); next != bytes.end(); request.clear_wanted()) {
+using BytesOfLoads = std::map<std::pair<uint32_t, uint64_t>, uint64_t>;  // By part and incarnation.
+
+Task<> AddWorker(RpcClient& rpc, pb::Peer worker, pb::CountLoaded of_upload, BytesOfLoads& bytes) {
+  for (auto next = bytes.begin(); next != bytes.end();) {
+    pb::CountLoaded request = of_upload;
+    auto answered = next;
     for (; next != bytes.end() && request.wanted_size() < kPartsInAMessage; ++next) {
-      request.add_wanted(next->first);
+      request.add_wanted(next->first.first);
+      request.add_loads(next->first.second);
     }
     auto loaded = co_await Try(rpc.Ask<pb::LoadedBytes>(worker, request, kPatience));
     if (!loaded.ok()) co_return;
-    for (int i = 0; const uint64_t of_part : loaded.value().of_wanted()) {
-      bytes[request.wanted(i++)] += of_part + loaded.value().record_bytes() / request.parts();
-    }
+    for (const uint64_t of_load : loaded.value().of_wanted()) (answered++)->second += of_load;
   }
 }
 
@@ -55,13 +56,8 @@ Task<uint64_t> UploadMeter::BytesToCharge(Load load, uint32_t parts, uint64_t re
     countings_.Spawn(Count(upload, parts));
     co_await WaitAtMost(host, counted_, kWaitMax);
   }
-  const Gain& gain = readings_[upload].loads[key];
-  const uint64_t gained = gain.last - gain.first.value_or(0);
-  if (gained / kSlackFactor <= reported) co_return reported;
-  // Some of the gain may be that of another load of the part.
-  const auto is_of_part = [&](const auto& one) { return one.first.first == load.part; };
-  const bool is_alone = std::ranges::count_if(readings_[upload].loads, is_of_part) == 1;
-  co_return is_alone ? gained : gained / kSlackFactor;
+  const uint64_t counted = readings_[upload].loads[key].bytes;
+  co_return counted / kSlackFactor <= reported ? reported : counted;
 }
 
 Task<> UploadMeter::Count(OwnerId upload, uint32_t parts) {
@@ -72,9 +68,8 @@ Task<> UploadMeter::Count(OwnerId upload, uint32_t parts) {
   for (const Member* worker : fleet.roster.Usable()) workers.push_back(worker->peer());
   std::erase_if(readings_[upload].loads,
                 [&](const auto& one) { return one.second.wanted < began - kUploadIdleMax; });
-  const auto loads = readings_[upload].loads;
-  std::map<uint32_t, uint64_t> bytes;
-  for (const auto& [key, gain] : loads) bytes[key.first] = 0;
+  BytesOfLoads bytes;
+  for (const auto& [key, tally] : readings_[upload].loads) bytes[key] = 0;
   pb::CountLoaded request;
   request.set_upload(upload);
   request.set_parts(parts);
@@ -85,11 +80,8 @@ Task<> UploadMeter::Count(OwnerId upload, uint32_t parts) {
       (kPauseForEachWorker * workers.size()) + (kPauseForTimeTaken * (host.Now() - began));
   Reading& reading = readings_[upload];
   reading.next_due = host.Now() + std::min(pause, kPauseMax);
-  for (const auto& [key, before] : loads) {
-    Gain& gain = reading.loads[key];
-    gain.last = std::max(bytes[key.first] / copies, kSlackBytes) - kSlackBytes;
-    gain.first = std::min(before.first.value_or(gain.last), gain.last);
-  }
+  for (const auto& [key, all] : bytes)
+    reading.loads[key].bytes = std::max(all / copies, kSlackBytes) - kSlackBytes;
   counted_.NotifyAll();
 }
 

@@ -4,7 +4,7 @@
 
 #include <cstdint>
 #include <map>
-#include <optional>
+#include <utility>
 
 #include "cluster/coordinator/core/context.h"
 #include "cluster/protocol/ids.h"
@@ -18,21 +18,19 @@ class UploadMeter {
   explicit UploadMeter(CoordinatorContext& coordinator)
       : coordinator_(&coordinator), countings_(coordinator.host) {}
 
-  // What the client has `reported`, unless the load's part has gained too much for that, even if
-  // faults have left each block twice. Then it is that gain, from the first count during this load
-  // to the last. This begins the next if one is due, and waits a moment for that. What earlier
-  // loads have left is the healer's to delete.
+  // What the client has `reported`, unless the load has stored too much for that, even if faults
+  // have left each block twice. Then it is the last count. This begins the next if one is due, and
+  // waits a moment for that. What earlier loads have left is the healer's to delete.
   Task<uint64_t> BytesToCharge(Load load, uint32_t parts, uint64_t reported);
 
  private:
-  struct Gain {
-    std::optional<uint64_t> first;
-    uint64_t last = 0;
+  struct Tally {
+    uint64_t bytes = 0;
     Instant wanted;
   };
   struct Reading {
     Instant next_due;  // Far off while the workers are being asked.
-    std::map<std::pair<uint32_t, uint64_t>, Gain> loads;  // By part and incarnation.
+    std::map<std::pair<uint32_t, uint64_t>, Tally> loads;  // By part and incarnation.
   };
 
   Task<> Count(OwnerId upload, uint32_t parts);

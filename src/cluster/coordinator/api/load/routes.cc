@@ -39,19 +39,20 @@ Task<> PointToRecords(Datasets& datasets, const StoredDataset& upload, const pb:
   }
 }
 
-void Authorize(CoordinatorContext& coordinator, const Principal& caller, uint32_t parts,
-               pb::UploadGrant& grant) {
+void Authorize(CoordinatorContext& coordinator, const Principal& caller,
+               const pb::UploadRequest& request, pb::UploadGrant& grant) {
   const auto valid = std::chrono::duration_cast<std::chrono::seconds>(kUploadIdleMax);
   pb::Claims claims;
   claims.set_scope(pb::Claims::WRITE);
   claims.set_owner(grant.upload());
+  claims.set_load(request.incarnation());
   *claims.mutable_bearer() = BearerFor(caller, nullptr);
   claims.set_expires(coordinator.clock().UnixSeconds() + valid.count());
   *grant.mutable_pass() = MakePass(coordinator.options.secret, claims);
   claims.set_scope(pb::Claims::READ);
   *grant.mutable_read_pass() = MakePass(coordinator.options.secret, claims);
   // A short grant ends a load soon after it passes the quota. Many parts must each ask less often.
-  const auto brief = kGrantLifeUnderQuota * (1 + (parts / kPartsForEachGrantLife));
+  const auto brief = kGrantLifeUnderQuota * (1 + (request.parts() / kPartsForEachGrantLife));
   grant.set_valid_seconds(
       (caller.team.stored_bytes_max() == 0 ? valid : std::min(valid, brief)).count());
 
@@ -114,10 +115,6 @@ Task<HttpResponse> GrantUpload(CoordinatorContext& coordinator, UploadMeter& met
   } else {
     grant.set_resumes(co_await HasLoads(coordinator.catalog.meta, LoadOf(upload, request)));
     co_await coordinator.catalog.loads.Begin(LoadOf(upload, request));
-    // The load's count begins before it can store anything.
-    if (call.caller.team.stored_bytes_max() != 0) {
-      co_await meter.BytesToCharge(LoadOf(upload, request), upload->parts(), 0);
-    }
   }
   co_await roster.DrainsKnown();
   grant.set_upload(upload->id());
@@ -125,7 +122,7 @@ Task<HttpResponse> GrantUpload(CoordinatorContext& coordinator, UploadMeter& met
   grant.set_copies(CopiesOfBlocks(
       coordinator, upload->has_contents() ? upload->contents().cached() : request.cache()));
   grant.set_waits_for(roster.WaitFor(grant.copies()));
-  Authorize(coordinator, call.caller, upload->parts(), grant);
+  Authorize(coordinator, call.caller, request, grant);
   co_return ProtobufResponse(offers.Complete(std::move(grant), request.workers_known()));
 }
 
