@@ -223,6 +223,30 @@ TEST(Loading, ALoadOfPartsThatNeedsASlowDiskEnds) {
   EXPECT_EQ(violation, "");
 }
 
+Task<> AddInTwoParts(ApiClient& api, std::string name) {
+  const DatasetPlan plan{.records = 200, .record_bytes_max = 100, .blocks = 2, .parts = 2};
+  const Records records(plan);
+  for (uint32_t part = 0; part < 2; ++part) {
+    const std::unique_ptr<BatchSource> source = MakeSource(records, plan, part);
+    AddOptions options{.dataset = name, .part = part, .parts = 2};
+    co_await AddFromSource(api, std::move(options), *source);
+  }
+}
+
+Task<> JoinManyBesideATardyDisk(Cluster& cluster, ApiClient& api) {
+  co_await SetDraining(cluster, cluster.machines[0], true);
+  co_await api.host().Sleep(5s);
+  cluster.machines[0].workers.front().disk.microseconds_per_call = 700ms / 1us;
+  const Instant began = api.host().Now();
+  co_await ForEach(api.host(), 20, 20,
+                   [&](size_t number) { return AddInTwoParts(api, fmt::format("d{}", number)); });
+  EXPECT_LT(Seconds(api.host().Now() - began), 8);
+}
+
+TEST(Loading, JoinsShareTheirTestsOfASlowDisk) {
+  EXPECT_EQ(Play(1, {.machines = 5, .coordinators = 1}, JoinManyBesideATardyDisk).violation, "");
+}
+
 Task<> LoadBesideAHungDisk(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "first", 10'000, 1);
   ++cluster.machines[0].workers.front().disk.hangs;

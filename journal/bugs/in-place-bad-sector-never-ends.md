@@ -28,3 +28,4 @@ Now each block has its own count, which only reading that block clears. 60 of 60
 **Left.** A file that gives no byte at all, and has no sound neighbour in its block, cannot be told from a mount that gives
 only I/O errors. The job waits, names the file and holds up no other, as the manual says.
 `test_a_job_fails_on_a_lone_file_that_gives_no_byte` shows that, and is expected to fail.
+Its file behaves as that of `test_a_job_waits_for_a_mount_whose_first_page_is_cached` does, so a job could fail here only by failing on every long outage.

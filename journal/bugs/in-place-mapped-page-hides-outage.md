@@ -18,3 +18,4 @@ not tried on a real device that fails.
 **Left.** A cache that answers direct reads too, such as that of a FUSE daemon, can still hide an outage. To eshuf that is a
 file with one readable page, on which a job must fail, so nothing tells the two apart.
 `test_a_job_waits_for_a_mount_whose_outage_a_cache_hides` is expected to fail.
+Its set-up is the same as that of `test_a_job_fails_on_a_file_with_an_unreadable_sector`, which demands the opposite, so no program can pass both.

@@ -18,3 +18,6 @@ Files in place had the same fault, which the seeded property found as soon as it
 
 At first a file in place with another time was judged by its CRCs alone. A review (by a model) pointed out that records which end in their own CRC all have the same one
 (`test_other_records_with_the_same_crc_are_refused`). The commit still refused the job that was tried, but named no file. Its records are now hashed too. Blocks of 0.2.0 and earlier have no such hash, so their files must keep their times.
+
+A tester (a model) found that only the former place was tried if a turned link also led to a file of that size. Now both are. It also found that a file in place passes if only its CSV header has changed.
+That stays, since the epoch has the very records and header that were loaded.

@@ -151,3 +151,15 @@ def test_a_cache_is_not_confirmed_with_its_document_on_one_of_three_shelves(make
             assert load.wait() == 0
         finally:
             load.kill()
+
+
+def test_a_job_is_refused_if_a_withdrawn_root_leaves_its_spares_no_room(cluster, tmp_path):
+    cluster.add_workers(12, 18)
+    root = tmp_path / "root"
+    for number in range(60):
+        write_records(root / f"{number}.bin", [random.randbytes(1_000_000)])
+    token = cluster.json("team", "add", "t", "--root", root)["token"]
+    env = cluster.environment | {"ESHUF_TOKEN": token}
+    cluster.run("dataset", "add", "d", root, "--cache", "--format=fixed:1000", env=env)
+    cluster.run("team", "set", "t", "--no-roots")
+    assert "can never fit" in cluster.fail("submit", "d", "--seed=1", "--no-spare", env=env)

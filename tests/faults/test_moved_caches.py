@@ -90,3 +90,16 @@ def test_a_backup_from_before_its_last_part_loses_no_cache(start_cluster, tmp_pa
     wait_until(lambda: not stray.exists(), "the shelf has deleted its strays")
     restore("newest.json")
     assert_epoch(cluster, job, 1, RECORDS)
+
+
+def test_the_same_bytes_behind_a_turned_link_serve_if_the_old_file_is_reused(
+    start_cluster, tmp_path
+):
+    cluster, link = start_cluster(workers=1, coordinators=1), tmp_path / "current"
+    link.symlink_to(write_records(tmp_path / "old" / "a.txt", RECORDS).parent)
+    cluster.run("dataset", "add", "data", link / "a.txt", "--cache")
+    link.unlink()
+    link.symlink_to(write_records(tmp_path / "new" / "a.txt", RECORDS).parent)
+    write_records(tmp_path / "old" / "a.txt", RECORDS[::-1])
+    empty(cluster, cluster.workers)
+    shuffle_and_check(cluster, 1, records=RECORDS)

@@ -253,7 +253,8 @@ class JobApi {
 
   Task<std::optional<StoredJob>> Create(const Principal& caller, JobRequest request) {
     Record& job = request.job;
-    job.set_copies(CopiesOfEpoch(job, request.inputs, coordinator_->options.copies));
+    const uint32_t copies = co_await CopiesOfEpoch(*coordinator_, job, request.inputs);
+    job.set_copies(copies);
     job.set_fits_shard_names(true);
     job.set_team_id(caller.team.id());
     job.set_submitter(TokenIdOf(caller));

@@ -118,10 +118,16 @@ CopyGoal GoalFor(const CoordinatorContext& coordinator, const pb::JobRecord& job
 
 }  // namespace
 
-uint32_t CopiesOfEpoch(const pb::JobRecord& job, const std::vector<StoredDataset>& datasets,
-                       uint32_t copies) {
-  const auto is_in_place = [](const StoredDataset& one) { return one->contents().in_place(); };
-  return job.no_spare() && std::ranges::none_of(datasets, is_in_place) ? 1 : copies;
+Task<uint32_t> CopiesOfEpoch(CoordinatorContext& coordinator, const pb::JobRecord& job,
+                             const std::vector<StoredDataset>& datasets) {
+  if (!job.no_spare()) co_return coordinator.options.copies;
+  Standing standing;
+  for (const StoredDataset& dataset : datasets) {
+    standing.unsure |= dataset->contents().in_place();
+    if (dataset->contents().cached())
+      (void)co_await Try(WeighCache(coordinator, dataset, standing));
+  }
+  co_return standing.unsure ? coordinator.options.copies : 1;
 }
 
 Task<CopyGoal> CopiesBeforeCommit(CoordinatorContext& coordinator, pb::JobRecord& job,
@@ -131,7 +137,10 @@ Task<CopyGoal> CopiesBeforeCommit(CoordinatorContext& coordinator, pb::JobRecord
     const auto never = [] { return false; };
     standing = co_await Try(WeighAndTopUp(coordinator, job, never));
   }
-  job.set_copies(CopiesKept(coordinator, job, standing.value()));
+  if (const uint32_t kept = CopiesKept(coordinator, job, standing.value()); kept > job.copies()) {
+    job.set_copies(kept);
+    job.set_disk_bytes(PeakDiskBytes(job, coordinator.fleet.roster.CopiesPossible(kept)));
+  }
   CopyGoal goal = GoalFor(coordinator, job, standing.value());
   if (segments == 1 && job.bytes() <= kMiB) {
     goal.wanted = std::max(goal.wanted, coordinator.fleet.roster.CopiesWritable(job.copies()));

@@ -15,10 +15,10 @@
 
 namespace eshuf {
 
-// How many the job's epoch keeps, in a cluster with that value of `--copies`. It does without
-// spares only if its datasets can stand in for them, which files that were left in place cannot.
-uint32_t CopiesOfEpoch(const pb::JobRecord& job, const std::vector<StoredDataset>& datasets,
-                       uint32_t copies);
+// How many a new job's epoch keeps. It does without spares only if its datasets can stand in for
+// them, which files that were left in place cannot, nor a cache whose root is withdrawn.
+Task<uint32_t> CopiesOfEpoch(CoordinatorContext& coordinator, const pb::JobRecord& job,
+                             const std::vector<StoredDataset>& datasets);
 
 // One, unless the datasets cannot stand in for the epoch. Files that were left in place may change,
 // so their epochs need all their copies, as do those of a cache whose root is withdrawn. A stored
@@ -29,7 +29,7 @@ uint32_t CopiesOfEpoch(const pb::JobRecord& job, const std::vector<StoredDataset
 // reach, and the job has to wait.
 //
 // A job that was to do without spares gets them after all if a root is withdrawn. Store its
-// `copies` with the commit.
+// `copies` and `disk_bytes` with its next change.
 //
 // An epoch of one small segment gets its spares at once if it can, since that costs less than
 // storing its document a second time.

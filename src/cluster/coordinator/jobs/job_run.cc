@@ -341,6 +341,7 @@ class JobDriver {
            stored_->record.driver() == presence_->self()) {
       StoredJob changed = *stored_;
       changed.record.set_copies(job_.copies());
+      changed.record.set_disk_bytes(job_.disk_bytes());
       change(changed.record);
       const bool commits = changed->state() == Record::COMMITTED;
       auto updated = co_await Try(Update(std::move(changed)));

@@ -45,11 +45,17 @@ class UnitReread {
     roots_ = &roots;
     pb::Format format = request_->format();
     Result<> read = co_await Try(ReadAs(format));
-    bool has_new_versions = false;
-    if (read.Is(ErrorKind::kInvalid) || read.Is(ErrorKind::kNotFound)) {
-      co_await reading_.Offload([&] { has_new_versions = TakePresentVersions(roots, listed_); });
+    for (const bool follow_links : {false, true}) {
+      if (!read.Is(ErrorKind::kInvalid) && !read.Is(ErrorKind::kNotFound) &&
+          !read.Is(ErrorKind::kConflict))
+        break;
+      pb::InputUnit present;
+      co_await reading_.Offload(
+          [&] { present = WithPresentVersions(roots, request_->unit(), follow_links); });
+      if (present.SerializeAsString() == listed_.SerializeAsString()) continue;
+      listed_ = std::move(present);
+      read = co_await Try(ReadAs(format));
     }
-    if (has_new_versions) read = co_await Try(ReadAs(format));
     // Release 0.4.0 did not note that the files which replaced a cache's own needed this.
     if (read.Is(ErrorKind::kInvalid) && !format.drop_remainder() &&
         (format.name().starts_with("fixed:") || format.name().starts_with("tokens:"))) {

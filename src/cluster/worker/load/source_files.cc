@@ -1,5 +1,7 @@
 #include "cluster/worker/load/source_files.h"
 
+#include <algorithm>
+#include <array>
 #include <optional>
 #include <string>
 #include <utility>
@@ -42,9 +44,12 @@ std::optional<std::string> AtFormerPlace(const pb::SignedRoots& roots, const pb:
   return now && IsAsListed(*now, file) ? std::optional(now->path()) : std::nullopt;
 }
 
-std::string PresentVersion(const pb::SignedRoots& roots, const pb::InputFile& file) {
+std::string PresentVersion(const pb::SignedRoots& roots, const pb::InputFile& file,
+                           bool follow_links) {
   std::string version = file.version();
-  for (const std::string& path : {file.given_path(), file.path()}) {
+  std::array paths{file.given_path(), file.path()};  // The last one wins.
+  if (follow_links) std::ranges::reverse(paths);
+  for (const std::string& path : paths) {
     const std::optional<pb::InputFile> now = path.empty() ? std::nullopt : FileAt(roots, path);
     if (!now || now->size() != file.size()) continue;
     if (IsAsListed(*now, file)) return file.version();
@@ -93,14 +98,13 @@ void AdmitSources(const pb::SignedRoots& roots, pb::InputUnit& unit) {
   }
 }
 
-bool TakePresentVersions(const pb::SignedRoots& roots, pb::InputUnit& unit) {
-  bool any = false;
+pb::InputUnit WithPresentVersions(const pb::SignedRoots& roots, pb::InputUnit unit,
+                                  bool follow_links) {
   for (pb::InputFile* const file : FilesAndIndexes(unit)) {
     ReadMonitor::Tell();
-    const std::string present = PresentVersion(roots, *file);
-    any |= std::exchange(*file->mutable_version(), present) != present;
+    file->set_version(PresentVersion(roots, *file, follow_links));
   }
-  return any;
+  return unit;
 }
 
 void ProbeSource(const pb::SignedRoots& roots, const pb::InputFile& file) {

@@ -12,8 +12,10 @@ namespace eshuf {
 void AdmitSources(const pb::SignedRoots& roots, pb::InputUnit& unit);
 
 // Lists the files that have kept their size under the versions that they have now. Only their
-// records can tell whether they are the same. Returns whether any version is new.
-bool TakePresentVersions(const pb::SignedRoots& roots, pb::InputUnit& unit);
+// records can tell whether they are the same. Of two places that have such a file, it takes the
+// former, unless it is to `follow_links`.
+pb::InputUnit WithPresentVersions(const pb::SignedRoots& roots, pb::InputUnit unit,
+                                  bool follow_links);
 
 // Returns if the file and any index are as they were listed. Throws kInvalid only on proof that one
 // is gone, has changed or lies outside the roots, and kDenied or kUnavailable if that is unknown.

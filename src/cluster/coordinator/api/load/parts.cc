@@ -250,20 +250,20 @@ Task<HttpResponse> SealPart(CoordinatorContext& coordinator, const ApiCall& call
 Task<HttpResponse> JoinParts(CoordinatorContext& coordinator, const ApiCall& call) {
   const auto request = ParseBody<pb::JoinRequest>(call);
   Datasets& datasets = coordinator.catalog.datasets;
-  // Parts that end together all ask for this. The first does it, and the rest find it done.
-  Semaphore::Permit turn;
-  if (request.upload().parts() > 1 && !request.only_this_part())
-    turn = co_await coordinator.joining.Acquire();
   StoredDataset upload = co_await FindUpload(coordinator, call.caller, request.upload());
-  if (upload->state() == pb::DatasetRecord::READY) turn.reset();
+  Semaphore::Permit turn;
   // A seal speaks only for its own part, and for its own time.
   if (upload->parts() > 1 || request.upload().bytes_sent() == 0) {
     const auto workers = std::views::keys(coordinator.fleet.roster.members());
     std::vector<WorkerId> all(workers.begin(), workers.end());
     co_await TestDisks(coordinator.fleet, std::move(all));
+    // Parts that end together all ask for this. The first does it, and the rest find it done.
+    if (upload->parts() > 1 && !request.only_this_part())
+      turn = co_await coordinator.joining.Acquire();
     upload = co_await FindUpload(coordinator, call.caller, request.upload());
   }
   if (upload->state() == pb::DatasetRecord::READY || request.only_this_part()) {
+    turn.reset();
     co_await RequireStillWhole(coordinator, upload, request.upload().part());
     co_return ProtobufResponse(pb::JoinReply());
   }
