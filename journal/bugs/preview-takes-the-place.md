@@ -14,7 +14,7 @@ until it has made its steps, and then saves. Both are exact by the manual of 0.4
 
 | programs | 0.4.0 | before this fix and [its neighbour](saved-look-without-a-loop.md) | after |
 |---|---|---|---|
-| Some resume is wrong | 184 | 112 | 78 |
+| Some resume is wrong | 184 | 112 | 83 |
 | Exact in 0.4.0, and refused | | 74 | 74 |
 
 All of these read with the training loader or its dataset. Of the 720 with a dataset and loader of their own, none is wrong, and none that was exact is refused. The 74 evaluate or look after a
