@@ -487,3 +487,10 @@ def test_an_etcd_of_an_unknown_version_is_refused(tmp_path, version):
     refusal = with_etcd(tmp_path, version).fail("cluster", "up", "--dir", tmp_path / "cluster")
     assert version in refusal
     assert "needs etcd 3.4 from 3.4.23" in refusal
+
+
+def test_no_worker_starts_with_too_few_descriptors(make_nodes, tmp_path):
+    nodes = make_nodes(named=1)
+    few = ["timeout", "20", "prlimit", "--nofile=96"]
+    for command in (nodes.command(0), ["cluster", "up", "--dir", tmp_path / "local"]):
+        assert "at least 256 open files" in nodes.fail(*command, under=few)

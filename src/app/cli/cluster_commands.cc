@@ -16,6 +16,7 @@
 #include "cluster/coordinator/catalog/tokens.h"
 #include "cluster/protocol/limits.h"
 #include "runtime/base/bytes.h"
+#include "runtime/io/machine_limits.h"
 #include "runtime/io/real_host.h"
 
 namespace eshuf {
@@ -59,6 +60,15 @@ void AddMemoryFlag(CLI::App& command, std::optional<uint64_t>& bytes, const std:
     }
   };
   command.add_option_function<std::string>("--memory", parse, help)->type_name("SIZE");
+}
+
+// With fewer, even the workers of a small cluster run out, and take that for a failing disk.
+void RequireDescriptorsForWorkers() {
+  constexpr uint64_t kDescriptorsMin = 256;
+  if (DescriptorsAllowed() >= kDescriptorsMin) return;
+  throw Error(ErrorKind::kInvalid,
+              "a worker needs at least {} open files, and the hard limit is {}; raise `ulimit -Hn`",
+              kDescriptorsMin, DescriptorsAllowed());
 }
 
 template <typename Count>
@@ -115,6 +125,7 @@ void AddUp(CLI::App& cluster) {
       ->check(CLI::Range(1U, kLocalCoordinatorsMax));
   AddCopiesFlag(up, options->copies);
   up.callback([flags, options] {
+    RequireDescriptorsForWorkers();
     const auto host = RealHost::Make();
     host->Run(ClusterUp(*host, LaunchFolder(flags->dir), *options));
     PrintStatus(*flags);
@@ -185,8 +196,10 @@ void AddNode(CLI::App& app) {
   node.add_flag("--plain-http", flags->plain_http,
                 "Listen beyond loopback without TLS, so that the network can read tokens")
       ->excludes(certificate);
-  node.callback(
-      [flags] { RunNode(LaunchFolder(flags->dir), *flags, ReadSecretFile(flags->secret_file)); });
+  node.callback([flags] {
+    if (flags->workers > 0) RequireDescriptorsForWorkers();
+    RunNode(LaunchFolder(flags->dir), *flags, ReadSecretFile(flags->secret_file));
+  });
 }
 
 void AddToken(CLI::App& app) {

@@ -84,6 +84,12 @@ uint64_t MemoryOwned(const std::string& root) {
   return std::min(installed, CgroupLimit(root, "memory"));
 }
 
+uint64_t DescriptorsAllowed() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_max;
+}
+
 void LimitOwnMemory([[maybe_unused]] uint64_t bytes) {
 #ifndef ESHUF_SANITIZED
   rlimit limit{};

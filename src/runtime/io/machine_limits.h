@@ -20,6 +20,9 @@ uint64_t MemoryOwned(const std::string& root = "");
 // The hard limit stays, so that a program that this one starts may take more.
 void LimitOwnMemory(uint64_t bytes);
 
+// How many files it may have open, once it has raised its soft limit.
+uint64_t DescriptorsAllowed();
+
 // The cores that it may run on, or fewer under the quota of a cgroup.
 unsigned CoresAllowed(const std::string& root = "");
 
