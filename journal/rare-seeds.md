@@ -135,7 +135,7 @@ with a loss or a wrong answer. Each was replayed on the build where it failed. E
 | 79510 | a segment had one copy | It had two. The simulated operator's drains leave no marks, so a restore undid one, and the check still left that machine out. | the operator drains before the backup |
 | 131619, 154736 | the process never ended | On a cut link, the fake network counted bytes as arrived that it would not give. A real socket cannot do that. | it counts none |
 | six | a read ran too long | My new simulated ranks waited in turn for one dead worker, 10 s each. | they stop at the first failure |
-| 164004 | a load ran too long, with no fault | The seed has the slowest links, four copies, and a client without buffers. Its 95 blocks take 53 s, and 8 s with the usual buffers. | unchanged: the seed asks for more than 45 s allow |
+| 164004 | a load ran too long, with no fault | The seed has the slowest links, four copies, and a client without buffers. Its 95 blocks take 53 s, and 8 s with the usual buffers. | a load in such a seed gets the time that its blocks need on its links |
 
 ### The seeds that were never traced
 

@@ -170,6 +170,7 @@ void MakeItGoInWaves(Dice& dice, Scenario& scenario) {
   dataset.records = 2 * bytes / dataset.record_bytes_max;
   dataset.compresses = dice.Percent(20);
   dataset.blocks = cluster.machines * dice.Between(16, 20);
+  dataset.load_max = PaceOf(cluster) * static_cast<int64_t>(dataset.blocks) * 3 / 2;
 }
 
 }  // namespace

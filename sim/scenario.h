@@ -40,6 +40,7 @@ struct DatasetPlan {
   bool repeatable = true;
   bool removed_early = false;  // As soon as its jobs have been submitted.
   Duration interrupt_after{};  // If set, the first upload is killed then, and begun again.
+  Duration load_max{};         // Its load gets this long, if that is more than any other request.
 };
 
 // Every job asks to expire after this, which no run lasts.

@@ -67,17 +67,17 @@ Users::Users(Cluster& cluster, Faults& faults, const Ledger& ledger, const Scena
   }
 }
 
-Task<> Users::Watchdog(std::string what) {
-  co_await faults_->CalmFor(recovery_max_);
+Task<> Users::Watchdog(std::string what, Duration needs) {
+  co_await faults_->CalmFor(std::max(recovery_max_, needs));
   if (faults_->losses.overdrawn()) co_await faults_->CalmFor(kDespairMax);
   world_->Fail("no end to {}, long after the last fault", what);
   co_await Forever();
 }
 
-Task<bool> Users::Insist(std::string what, std::function<Task<>()> attempt) {
+Task<bool> Users::Insist(std::string what, std::function<Task<>()> attempt, Duration needs) {
   while (true) {
     const Duration troubled = faults_->troubled();
-    const Result<> done = co_await Try(Race(*host_, attempt(), Watchdog(what)));
+    const Result<> done = co_await Try(Race(*host_, attempt(), Watchdog(what, needs)));
     if (done.ok()) co_return true;
     host_->Log("user_error", "{}: {}", what, done.error().what());
     if (faults_->losses.overdrawn()) co_return false;
@@ -119,7 +119,8 @@ Task<> Users::AddPart(size_t index, uint32_t part) {
   if (const Duration limit = dataset.plan.interrupt_after; limit > 0s) {
     (void)co_await Try(Within(*host_, limit, "a user", upload()));
   }
-  if (!co_await Insist("adding " + dataset.name, upload)) dataset.exists = false;
+  if (!co_await Insist("adding " + dataset.name, upload, dataset.plan.load_max))
+    dataset.exists = false;
 }
 
 Task<> Users::Upload(size_t index, uint32_t part, std::string name) {

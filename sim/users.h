@@ -52,8 +52,8 @@ class Users {
   };
 
   // Repeats `attempt` while faults excuse its errors. False if it fails for lost data.
-  Task<bool> Insist(std::string what, std::function<Task<>()> attempt);
-  Task<> Watchdog(std::string what);
+  Task<bool> Insist(std::string what, std::function<Task<>()> attempt, Duration needs = {});
+  Task<> Watchdog(std::string what, Duration needs);
 
   Task<> LiveDataset(size_t index);
   Task<> AddPart(size_t index, uint32_t part);
