@@ -1,4 +1,5 @@
 // On machines that are all equally slow, a job takes about what they need, and does its work once.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <functional>
@@ -70,6 +71,39 @@ TEST(SlowLinks, ThreeMachinesWithEquallySlowLinksDoTheirWorkOnce) {
   const Trial trial{.slow = {&Hardware::link_in, &Hardware::link_out}};
   const uint64_t setbacks = SetbacksOf(trial, 1) + SetbacksOf(trial, 2);
   EXPECT_EQ(setbacks, 0);
+}
+
+// Each pull then takes a large part of the job's time.
+Trial LargeBlocks(uint32_t machines, uint64_t blocks_each, uint64_t block_bytes, double slowness) {
+  const uint64_t bytes_each = blocks_each * block_bytes;
+  return {.machines = machines,
+          .memory_bytes = 256'000'000,
+          .bytes_each = bytes_each,
+          .blocks_each = blocks_each,
+          .slow = {&Hardware::link_in, &Hardware::link_out},
+          .slowness = slowness,
+          .needs_seconds = slowness * static_cast<double>(bytes_each) / kBytesPerSecond};
+}
+
+TEST(SlowLinks, LongPullsSeldomMakeAReceiverLate) {
+  Trial trial = LargeBlocks(3, 4, 2'500'000, 100);
+  trial.memory_bytes = 64'000'000;
+  int set_back = 0;
+  for (uint64_t seed = 1; seed <= 10; ++seed) set_back += SetbacksOf(trial, seed) > 0 ? 1 : 0;
+  EXPECT_LE(set_back, 4);
+}
+
+TEST(SlowLinks, LongFirstPullsMakeNoSourceLate) {
+  EXPECT_EQ(SetbacksOf(LargeBlocks(8, 2, 8'000'000, 100), 1), 0);
+}
+
+// Expected to fail, see journal/bugs/long-pulls-make-workers-late.md.
+TEST(OpenBug, PullsOfAMinuteMakeNoReceiverLate) {
+  uint64_t setbacks = 0;
+  for (uint64_t seed = 1; seed <= 40 && setbacks == 0; ++seed) {
+    setbacks = SetbacksOf(LargeBlocks(3, 8, 4'000'000, 100), seed);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(setbacks, 0), "setbacks");
 }
 
 Task<> HangAllThenOne(Cluster& cluster) {

@@ -48,9 +48,22 @@ double WavePaces::Effort::LapSeconds() const {
   return seconds < gained * kLapSecondsMax ? seconds / gained : kLapSecondsMax;
 }
 
+Duration WavePaces::Track::LongInFlight(double lap_seconds) const {
+  return std::max<Duration>(OfSeconds(lap_seconds * (fraction - pulled)) - kShortMemory, 0s);
+}
+
+// On average, the pulls under way are half done.
+Duration WavePaces::UsualLongPull() const {
+  const double lap = Seconds(UsualLap());
+  Duration sum{};
+  for (const auto& [attempt, track] : tracks_) sum += track.LongInFlight(lap);
+  return 2 * sum / std::max<int64_t>(std::ssize(tracks_), 1);
+}
+
 void WavePaces::Follow(std::span<const Attempt* const> under_way, Instant now, Duration memory) {
   std::erase_if(tracks_, [this](const auto& one) { return to_forget_.contains(one.first.worker); });
   to_forget_.clear();
+  memory += UsualLongPull();
   const double passed = Seconds(now - std::exchange(followed_, now));
   for (const Attempt* attempt : under_way) {
     const auto had =
@@ -141,8 +154,8 @@ std::map<WorkerId, WavePace> WavePaces::SlowerThan(const PaceNorm& norm,
         .since_idle = followed_ - track.idled,
         .keeps_up = track.just_now.Beyond(kKeepingUpFactor * Seconds(norm.lap)) <= 0s};
     if (Seconds(pace.rest.length) > lap_of_the_rest * std::max(track.left, kScanInLaps)) {
-      pace.drag =
-          pace.since_idle - OfSeconds(lap_without_drag * (track.pulled - track.pulled_when_idle));
+      pace.drag = pace.since_idle - track.LongInFlight(lap_without_drag) -
+                  OfSeconds(lap_without_drag * (track.pulled - track.pulled_when_idle));
     }
     const bool stays_behind = !pace.keeps_up && behind.contains(attempt.worker);
     if (!stays_behind && pace.lately.Excess() <= 0s && pace.drag <= 0s) continue;

@@ -19,7 +19,7 @@ struct PaceNorm {
 
 class WavePaces {
  public:
-  // Call regularly. What is older than `memory` fades.
+  // Call regularly. What is older than `memory` and than the pulls under way fades.
   void Follow(std::span<const Attempt* const> under_way, Instant now, Duration memory);
 
   // Whether some task has had two waves. The first pulls end in bunches, and say little.
@@ -60,9 +60,13 @@ class WavePaces {
     double busy_in_vain = 0;  // Since it last gained.
     uint32_t waves_lacked = 0;
     double left = 1;  // The share of the waves that it lacks.
+
+    // What the bytes of its pulls under way are worth, beyond a moment.
+    [[nodiscard]] Duration LongInFlight(double lap_seconds) const;
   };
 
   [[nodiscard]] double LapSecondsWithoutTheSlowest() const;  // Few of those that still pull.
+  [[nodiscard]] Duration UsualLongPull() const;
   [[nodiscard]] double QuickestLapSecondsSinceIdle() const;
 
   std::map<AttemptId, Track> tracks_;

@@ -213,13 +213,23 @@ bool Puller::HasRoomFor(const Source& next) {
   return intake_->Admits(BytesExpected(SlotsIn(NextPull(next))), others);
 }
 
+// While few have ended. If none has, those whose bytes are still arriving tell.
+Duration Puller::UsualPullAtLeast(Instant now) const {
+  if (pulls_done_ > 0) return pull_time_ / pulls_done_;
+  const auto arrives = [](const Source& one) { return one.share_arrived != nullptr; };
+  const bool most_arrive =
+      2 * std::ranges::count_if(sources_, arrives) > std::ranges::count_if(sources_, &Source::busy);
+  return most_arrive ? now - begun_ : 0s;
+}
+
 // Pulls vary widely, so three times their mean counts as usual, and more for one that asks for
 // more. If all sources are slow, moving their runs only cuts off the pulls, so each gets as long as
 // has been lost that way.
 bool Puller::IsLate(const Source& source, Instant now) const {
   if (!source.busy() || now - source.asked <= wasted_ + task_->state.slack) return false;
   if (pulls_done_ < std::clamp<size_t>(sources_total_ / 2, 2, kPullsToCompare)) {
-    return !source.answering && now - source.asked > LateAfter(kLateMargin);
+    return !source.answering && now - source.asked > LateAfter(kLateMargin) &&
+           now - source.asked > LateAfter(UsualPullAtLeast(now));
   }
   const Duration mean = std::max<Duration>(pull_time_ / pulls_done_,
                                            pull_time_ * SlotsIn(source.asking) / slots_pulled_);

@@ -67,6 +67,7 @@ class Puller {
   void Report();
   void ReportBrokenLinks(Duration passed);
   void Ask(Source& source);
+  [[nodiscard]] Duration UsualPullAtLeast(Instant now) const;
   [[nodiscard]] bool IsLate(const Source& source, Instant now) const;
   [[nodiscard]] bool HasStalled(const Source& source, Instant now) const;
   void NoteAnswer(Source& source);
