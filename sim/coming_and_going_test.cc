@@ -1,6 +1,7 @@
 // Machines that stop with notice, are in maintenance, or are gone for so long that they are
 // forgotten.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -346,6 +347,19 @@ TEST(Notice, EndsInTimeWhenAllMachinesButOneLeaveInTurns) {
     const ClusterPlan plan{.machines = 9, .coordinators = 1 + (seed % 3)};
     EXPECT_EQ(Play(seed, plan, LeaveInTurns).violation, "") << seed;
   }
+}
+
+Task<> LeaveAfterARestart(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 10);
+  co_await LeaveForGood(cluster, 0);
+  RestartCoordinators(cluster);
+  co_await LeaveForGood(cluster, 1);
+}
+
+// Expected to fail, see journal/bugs/later-notices-run-out.md.
+TEST(OpenBug, ANoticeWaitsForNoMachineThatLeftBeforeTheCoordinatorsRestarted) {
+  const std::string violation = Play(1, {.machines = 4}, LeaveAfterARestart).violation;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "the drain");
 }
 
 // The caches are more than the healer looks at at once.

@@ -11,4 +11,4 @@
 **Tests.** `Notice.EndsInTimeWhenAllMachinesButOneLeaveInTurns`, which draws the turns, and `test_eight_of_nine_machines_leave_in_two_turns`.
 
 **Cost.** Of four machines that reboot with notice, the second may stop while the first is still away, and leave two copies, as if both had stopped together. Only a coordinator's memory knows who has left, so after its restart
-such a notice still moves its data and then runs out.
+such a notice still moves its data and then runs out. `OpenBug.ANoticeWaitsForNoMachineThatLeftBeforeTheCoordinatorsRestarted` shows that. A cure must store departures in the register.
