@@ -229,6 +229,27 @@ TEST(Stopping, AMaintenanceThatEndsJustBeforeTheHostsGoExcusesNoDrain) {
   }
 }
 
+Task<> StopAfterTheCoordinators(Duration maintenance, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 20);
+  RpcClient rpc(cluster.client, MakeClusterPass(std::string(kSecret)));
+  NoticeGiver notice(rpc, AsLeaving(cluster, cluster.machines[0]));
+  for (const Duration length : {Duration(1h), maintenance}) {
+    co_await Maintain(api, "m0w0", length);
+    co_await WaitAtMost(cluster.client, notice.FollowHosts(), kStopSpread);
+  }
+  for (Server& coordinator : cluster.coordinators) coordinator.Halt(false);
+  co_await cluster.client.Sleep(2min);
+  const Instant began = cluster.client.Now();
+  co_await notice.Give(30s);
+  EXPECT_NEAR(Seconds(cluster.client.Now() - began), 30, 1);
+}
+
+// The node cannot tell one that lasts from the next case.
+TEST(Stopping, NorDoesAnyIfTheHostsHaveCrashed) {
+  for (const Duration maintenance : {0s, 60s, 180s})
+    PlaySeeds({.machines = 3}, std::bind_front(StopAfterTheCoordinators, maintenance));
+}
+
 // As a node does that is paused or cut off.
 Task<> MissTheEndOfAMaintenance(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 100'000, 20);

@@ -34,7 +34,7 @@ These are single runs on a machine whose load was 70 to 100. With `--cache`, 20 
 Release 0.3.0 took 108 s in one run of its own drill at these sizes. That drill's load is not the same.
 
 Without a load, two of eight workers with 2,000 small epochs drain in 11 to 18 s in five runs, and took 26 s in one run of 0.3.0. Healing after the loss of two more took 21 to 24 s
-in four runs and 95 s in one, which was not traced, against 51 s.
+in four runs and 95 s in one, which was not traced, against 51 s. The simulator does not show it: with 300 epochs, healing took 16 s in each of 15 seeds.
 
 **Wrong guesses.** The trickle beside large jobs, and the shelves' one turn at their disk. Neither took a tenth of the time.
 

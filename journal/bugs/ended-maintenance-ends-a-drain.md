@@ -10,7 +10,7 @@
 
 **Fix.** Such news counts only if it came with [the farewells](whole-cluster-stops-slowly.md) of most metadata hosts, after which nobody can change it. `maintain` answers after a second, so what a stopping host confirms is in its last word.
 
-**Tests.** `tests/operating/test_ended_maintenance.py`, `test_a_maintenance_that_has_just_ended_excuses_no_drain`, and three in `sim/stopping_test.cc`. Those replace `Notice.NeedsNoCoordinatorForAsLongAsAMaintenanceLasts`, which demanded
+**Tests.** `tests/operating/test_ended_maintenance.py`, `test_a_maintenance_that_has_just_ended_excuses_no_drain`, and four in `sim/stopping_test.cc`. Those replace `Notice.NeedsNoCoordinatorForAsLongAsAMaintenanceLasts`, which demanded
 the bug: its coordinators crashed, and the node could not tell that from having missed the end.
 
 **Cost.** A node in maintenance whose metadata hosts have crashed, or are out of its reach, waits for them at SIGTERM. `maintain` takes a second longer.

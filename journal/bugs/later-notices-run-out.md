@@ -8,7 +8,7 @@
 
 **Fix.** A machine that falls silent after notice counts as it did while it was leaving. It still owes copies, and counts towards the half that a document needs.
 
-**Tests.** `Notice.EndsInTimeWhenAllMachinesButOneLeaveInTurns`, which draws the turns, and `test_eight_of_nine_machines_leave_in_two_turns`.
+**Tests.** `Notice.EndsInTimeWhenAllMachinesButOneLeaveInTurns`, which draws the turns, and `tests/operating/test_later_notices.py`.
 
 **Cost.** Of four machines that reboot with notice, the second may stop while the first is still away, and leave two copies, as if both had stopped together. Only a coordinator's memory knows who has left, so after its restart
 such a notice still moves its data and then runs out. `OpenBug.ANoticeWaitsForNoMachineThatLeftBeforeTheCoordinatorsRestarted` shows that. A cure must store departures in the register.

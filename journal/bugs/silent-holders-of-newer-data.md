@@ -14,7 +14,7 @@ The list is of those that are cleared, so a worker that nobody knew at the resto
 **Tests.** `tests/faults/test_drains_after_restores.py`.
 
 **Cost.** If a machine was lost together with the metadata, `drain --wait` for it needs `orphans --remove` first, even if that lists nothing. The drain itself takes effect as before.
-Until then, the healer's report also shows workers that retired before the backup as `draining`, and `drain --wait` waits for those too: a backup does not say that a drain had ended.
+Until then, the healer's report also shows workers that retired before the backup as `draining`, and `drain --wait` waits for those too: a backup does not say that a drain had ended. `tests/open/test_open_retired_workers.py` is expected to fail.
 While orphans exist, the healer asks the workers for their stock twice as often.
 
 **What else was weighed.** With fewer silent machines than copies, some live one should show each orphan. But that is false once two of its disks have been replaced, and of a part of an upload.

@@ -75,6 +75,7 @@ def test_the_drain_of_silent_workers_waits_while_there_are_orphans(start_cluster
 @pytest.mark.parametrize(("part", "blobs"), [(0, "*"), (1, "block-1-*")], ids=["dataset", "part"])
 def test_so_it_does_if_only_they_hold_newer_data(start_cluster, tmp_path, part, blobs):
     cluster = start_cluster(workers=7 if part else 13)
+    cluster.run("dataset", "add", "earlier", "-", input=b"a\n")
     if part:
         cluster.run("dataset", "add", "d", "-", "--part=0/2", input=b"b\n")
     cluster.run("backup", tmp_path / "older")

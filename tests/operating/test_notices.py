@@ -119,16 +119,6 @@ def test_a_host_stays_while_drains_need_its_member_of_etcd(start):
     await_stop(nodes, 0)
 
 
-def test_eight_of_nine_machines_leave_in_two_turns(start):
-    nodes = start(named=1, workers=9)
-    for turn in range(1, 6), range(6, 9):
-        for index in turn:
-            nodes.running[index].terminate()
-        await_stop(nodes, *turn)
-        nodes.await_workers(10 - turn.stop)
-    assert any(nodes.folder.glob("n9/worker-0/blobs/*/block-0-*"))
-
-
 def test_a_maintenance_that_has_just_ended_excuses_no_drain(start):
     nodes = start(named=1, workers=2)
     name = f"{nodes.host(1)}-worker-0"
