@@ -20,3 +20,17 @@ Each input was 96 files of made-up words or tokens, 5.5 to 5.8 GB in all. The to
 
 All ranges overlap, so my guess was wrong. The search for holes looks at one byte in 512, and hashing a copy reads it from the processor's cache.
 This says nothing about healing, drains or shared epochs, whose costs are in their entries in [bugs/](bugs/).
+
+## After the later fixes
+
+A load now waits for each holder to test its disk, and a commit checks the job's rights again. The same method was used, with 96 files of random text in lines of
+400 bytes, 5.1 GB in all.
+
+| | 0.4.0 | `c71c32d4` |
+|---|---|---|
+| `dataset add` | 2.93 (2.72 to 3.48) | 3.14 (2.82 to 3.60) |
+| a job, to its commit | 1.21 (1.09 to 1.24) | 1.17 (1.12 to 1.23) |
+| from there to all copies | 0.98 (0.76 to 1.08) | 0.87 (0.76 to 0.97) |
+| `cat` into `cksum` | 3.96 (3.55 to 4.28) | 3.94 (3.85 to 4.16) |
+
+All ranges overlap again, and all runs gave the same bytes. In between, `474aa803` was a little slower in three runs: it committed in 1.21 s (1.20 to 1.27) against 1.15 (1.13 to 1.17).
