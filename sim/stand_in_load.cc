@@ -97,7 +97,7 @@ Task<> StandInLoad::AddPart(size_t part) {
   const pb::SealReply reply = co_await session.Seal(summary, one.blocks(0));
   CHECK(!reply.copies_missing());
   commons_->documents.erase(list.blob().name());
-  if (reply.parts_missing() == 0) co_await session.Join(true);
+  if (reply.parts_missing() == 0) co_await session.Join({});
 }
 
 Task<> StandInLoad::Cache() {
