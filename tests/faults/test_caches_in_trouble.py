@@ -129,6 +129,22 @@ def test_full_shelves_do_not_keep_a_cache_from_being_read_again(cluster, tmp_pat
         assert cluster.run("cat", job) == b"".join(reference.shuffle(RECORDS, 1))
 
 
+def test_every_coordinator_tells_of_one_full_shelf(cluster, tmp_path):
+    with_small_shelves(cluster)
+    fill(cluster, cluster.coordinators[0], 0.5)
+    cluster.run("dataset", "add", "data", write_records(tmp_path / "a.txt", RECORDS), "--cache")
+    urls = cluster.json("cluster", "status", "--dir", cluster.folder)["urls"]
+
+    def tells(url):
+        return (
+            b"too full"
+            in cluster.attempt("health", env=cluster.environment | {"ESHUF_URL": url}).stdout
+        )
+
+    wait_until(lambda: any(map(tells, urls)), "it shows")
+    assert [*map(tells, urls)] == [True, True]
+
+
 def test_a_cache_is_not_confirmed_with_its_document_on_one_of_three_shelves(make_nodes, tmp_path):
     nodes = make_nodes(named=3)
     for index in range(3):

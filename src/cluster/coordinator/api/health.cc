@@ -129,6 +129,10 @@ class Look {
     const pb::ProbeReply& probed = reply.value();
     if (!probed.ready())
       Problem("coordinator {} is starting, or cut off from etcd or the workers", address);
+    if (probed.shelf_is_full()) {
+      Problem("the disk of the coordinator at {} is too full for the lists of datasets' blocks",
+              address);
+    }
     described.update({{"state", probed.ready() ? "ready" : "not ready"},
                       {"name", probed.name()},
                       {"version", probed.version()}});
@@ -283,10 +287,6 @@ class Look {
   Task<> Sources() {
     if (const size_t gone = co_await sources_->Look(*coordinator_); gone > 0) {
       Problem("caches that cannot be read from their source again: {}", gone);
-    }
-    if (coordinator_->documents.shelves().is_full()) {
-      Problem("the disk of the coordinator at {} is too full for the lists of datasets' blocks",
-              coordinator_->options.address);
     }
   }
 

@@ -38,6 +38,7 @@ Task<pb::ProbeReply> Presence::Answer(const pb::Probe& probe) {
   reply.set_certificate_expires(coordinator_->options.certificate.expires);
   reply.set_certificate_misnamed(coordinator_->options.certificate.misnamed);
   reply.set_workers_live(coordinator_->fleet.roster.Usable().size());
+  reply.set_shelf_is_full(coordinator_->documents.shelves().is_full());
   reply.set_ready(IsFit(self()));
   reply.set_unix_seconds(coordinator_->host.UnixSeconds());
   co_return reply;
