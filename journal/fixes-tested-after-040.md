@@ -32,7 +32,7 @@ it has shown that 0.4.0 lacks it, and has picked the commit by reading.
 ## Leads
 
 - A job on a cache may fail for good while the only machines with its mount reboot. A throttled export to S3 may hold up jobs.
-- A disk that takes over a second to give its error passes a load's test. Restarting the only metadata host while all workers have notice ends those notices.
+- Restarting the only metadata host while all workers have notice ends those notices.
 - A coordinator that is cut off from the workers a third time held its jobs for 28 s, in 2 of 3 runs. Under stalls of 15 s, a tester saw no commit within 210 s.
 - Teams of one name from 0.4.0 share one mark of removal. `team rm` after restoring an older backup may strand that team's data.
 - A `Bookmark` over [folders that come in turn](bugs/bookmark-over-folders-in-turn.md), with two numbered passes each, resumed wrongly at 6 of 21 steps. So did [a save just after a look](bugs/saved-look-without-a-loop.md), with no loop open.

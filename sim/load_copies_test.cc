@@ -177,5 +177,19 @@ TEST(LoadCopies, NeitherARepetitionNorALastPartCountsAHolderThatHasJustDied) {
   }
 }
 
+Task<> RepeatWithoutHolders(Cluster& cluster, ApiClient& api) {
+  co_await AddFromPipe(api, 10'000);
+  co_await cluster.client.Sleep(21s);
+  const std::set<size_t> holders = PlacesOf(cluster, kBlocks).begin()->second;
+  for (const size_t machine : holders) Destroy(cluster, machine);
+  const Result<> repeated = co_await Try(AddFromPipe(api, 10'000));
+  EXPECT_TRUE(!repeated.ok() ||
+              (!PlacesOf(cluster, kBlocks).empty() && FewestCopies(cluster) >= 3));
+}
+
+TEST(LoadCopies, ARepetitionIsNeverConfirmedOnHoldersThatStayAway) {
+  EXPECT_EQ(Play(1, {.machines = 9}, RepeatWithoutHolders).violation, "");
+}
+
 }  // namespace
 }  // namespace eshuf::sim

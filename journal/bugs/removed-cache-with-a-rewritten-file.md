@@ -10,7 +10,7 @@ Repeating the load makes a new dataset, and mends nothing. A job with the same s
 **Fix.** When reading again fails, a worker takes the present time or ETag of each file that has kept its size, and reads once more. The digests then judge the records.
 Files in place had the same fault, which the seeded property found as soon as it gave files other times. They are now judged by their records too, which costs one more `stat` for each file of a block.
 
-**Tests.** `test_the_same_bytes_at_the_old_path_bring_a_removed_caches_epoch_back`, `test_an_object_with_the_same_bytes_and_another_etag_is_read_again` and `test_every_epoch_outlives_all_workers`.
+**Tests.** `test_the_same_bytes_at_the_old_path_bring_an_epoch_back`, `test_an_object_with_the_same_bytes_and_another_etag_is_read_again` and `test_every_epoch_outlives_all_workers`.
 
 **Cost.** A file with other bytes of the same size is read by three workers before it counts as lost. `health` reads no file, so it still names one with another time.
 
@@ -21,3 +21,6 @@ At first a file in place with another time was judged by its CRCs alone. A revie
 
 A tester (a model) found that only the former place was tried if a turned link also led to a file of that size. Now both are. It also found that a file in place passes if only its CSV header has changed.
 That stays, since the epoch has the very records and header that were loaded.
+
+**Open.** No load can record a removed cache's new times, so `health` fails until its epochs are removed. To pass unread files would hide real changes, and reading them all is a scrubber's work.
+`tests/open/test_open_removed_cache.py` is expected to fail.

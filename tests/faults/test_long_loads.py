@@ -63,6 +63,18 @@ def test_a_load_counts_no_holder_that_has_just_died(start_cluster, repeated, los
         assert (load.returncode, fewest_copies(cluster) >= 3) == (0, True), said
 
 
+def test_a_repeated_load_is_not_confirmed_while_its_holders_stay_away(start_cluster):
+    cluster = start_cluster(workers=9, coordinators=1)
+    cluster.run("dataset", "add", "d", "-", input=DATA)
+    with idle_load(cluster) as load:
+        for holder in holders(cluster, min(names(cluster))):
+            holder.wipe()
+        load.stdin.close()
+        said = load.stderr.readline()
+        load.kill()
+    assert load.returncode != 0, said
+
+
 def test_a_load_from_a_pipe_gets_its_lost_copies_back_while_it_runs(start_cluster):
     records = [os.urandom(500).hex().encode() + b"\n" for _ in range(60_000)]
     cluster = start_cluster(workers=6, coordinators=1, memory="64MB")

@@ -60,11 +60,14 @@ def test_a_removed_cache_is_watched_and_follows_a_link(cached, tmp_path):
     assert_epoch(cluster, job, 1, RECORDS)
 
 
-def test_the_same_bytes_at_the_old_path_bring_a_removed_caches_epoch_back(cached, tmp_path):
+@pytest.mark.parametrize("removed", [False, True])
+def test_the_same_bytes_at_the_old_path_bring_an_epoch_back(cached, tmp_path, removed):
     cluster, job = cached
-    cluster.run("dataset", "rm", "data")
+    if removed:
+        cluster.run("dataset", "rm", "data")
     write_records(tmp_path / "old" / "a.txt", RECORDS)  # As a restore of the file server does.
     empty(cluster, cluster.workers)
+    cluster.run("dataset", "add", "data", tmp_path / "old", "--cache")
     assert_epoch(cluster, job, 1, RECORDS)
 
 
