@@ -26,6 +26,12 @@ def pytest_sessionfinish(session):
         session.exitstatus = pytest.ExitCode.TESTS_FAILED
 
 
+@pytest.fixture(autouse=True)
+def _default_sigterm():
+    """A `fit` that fails may leave Lightning's handler, and then no later fork could be ended."""
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+
+
 @contextlib.contextmanager
 def _clusters(tmp_path_factory):
     with contextlib.ExitStack() as stack:
