@@ -7,7 +7,9 @@
 **Cause.** [Only used folders](old-release-runs-on-new-folders.md) kept the old release out. Workers refuse it, but the janitor needs only etcd.
 
 **Fix.** A coordinator's record on the board has version 2. An older one then cannot read the board, never finds itself on it, and takes no role. New ones ignore its record.
-That record is on a lease and in no backup, so the stored format is the same.
+One such record has no lease. It is in no backup, and nothing needs it but the old release, so the stored format is the same.
+
+**What failed.** At first all those records had leases. The next tester paused the new coordinators for 20 s. The old one read a board with only itself, and stayed the janitor for good.
 
 **What was not chosen.** Lower run ids for new coordinators would leave a gap, since the old one evicts colleagues that it cannot talk to.
 
@@ -15,4 +17,4 @@ That record is on a lease and in no backup, so the stored format is the same.
 
 **Cost.** In an upgrade of one node at a time, old coordinators start no job once a new one is up.
 
-**Left.** An old coordinator that runs while no new one does cannot be told from a cluster that has gone back.
+**Left.** An old coordinator that was the janitor before the upgrade began stays so until it is stopped.

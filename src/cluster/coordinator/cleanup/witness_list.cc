@@ -77,7 +77,7 @@ Task<std::vector<Keeper>> LiveKeepers(CoordinatorContext& coordinator) {
   std::map<std::string, uint64_t> runs{{coordinator.options.address, 0}};
   for (const auto& listed : co_await ListRecords<pb::CoordinatorRecord>(
            coordinator.catalog.meta, keys::Of(keys::kCoordinators))) {
-    runs[listed->address()] += listed->incarnation();
+    if (listed->incarnation() != 0) runs[listed->address()] += listed->incarnation();
   }
   std::vector<Keeper> keepers;
   for (const auto& [address, run] : runs) {

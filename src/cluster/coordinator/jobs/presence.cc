@@ -97,7 +97,11 @@ Task<> Presence::Register(int64_t& lease) {
   if (shown != board_->coordinators().end() && shown->second->workers() == self_.workers()) {
     co_return;
   }
-  co_await meta.Commit({.puts = {{keys::Of(keys::kCoordinators, self()), Encode(self_), lease}}});
+  // The run 0 stands for nobody. It has no lease, so that earlier releases stay off the board.
+  MetaTransaction listing{
+      .puts = {{keys::Of(keys::kCoordinators, self()), Encode(self_), lease},
+               {keys::Of(keys::kCoordinators, uint64_t{0}), Encode(pb::CoordinatorRecord())}}};
+  co_await meta.Commit(std::move(listing));
   board_->Nudge();
 }
 
