@@ -14,3 +14,6 @@ token's id, since the token may be newer than the backup, and the job must still
 **Cost.** 64 bytes on each worker for each further token of a job.
 
 **Not taken.** Confirming a mark before the commit would make commits wait for witnesses, and let a job outlast a withdrawal that came in between.
+
+**A second tester (a model) broke this fix.** A token that the restore had lost upheld the job for ever, and could not be revoked. It now outweighs only revocations from before the restore, and a job that fails
+later leaves a mark for the next restore (`test_a_token_that_a_restore_has_lost_outweighs_no_later_revocation`).

@@ -32,3 +32,5 @@ whatever the disk holds, and the test takes one of them away in that time. These
 - *Letting the empty one of two voters vote by itself.* The survivor provably has every write, if it lists the learner without client URLs. But an empty disk must catch up before it votes.
 - *`--force-new-cluster` on the survivor.* It drops the entries that the survivor holds without knowing that they were committed.
 - *Keeping the old voter until the copy is whole.* This would do, but needs room for two copies on the very disks that lack it, a second peer address, and a promotion that first removes the old id.
+
+A third look, also without code, found that the last design has a gap too: four voters would need both copies to run, so it must pass through two. With `vote-empty` on the host that lost its disk, the test's cluster came back with its team, in one run of one.

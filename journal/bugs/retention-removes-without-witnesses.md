@@ -14,3 +14,6 @@
 If another program takes even that on most machines, epochs wait, and `eshuf rm` frees the space.
 
 **Not taken.** A lasting mark on the workers before each removal would add 64 bytes for every epoch, for ever.
+
+**A second tester (a model) broke this fix.** A restarting worker let go of its room before it took it again, and now keeps it. The list of machines had no such room, so adding a worker to a full cluster stopped its retention.
+And `events` called a replaced epoch expired if it also had `--expire-after`. The two tests above show the last two; the first is a race, and has none.

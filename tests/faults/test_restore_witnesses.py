@@ -362,12 +362,13 @@ def test_an_expiry_that_must_wait_leaves_no_mark(start_cluster, tmp_path):
 def test_keep_last_removes_an_epoch_only_once_that_is_recorded(start_cluster, tmp_path, then):
     """The worker counts as live, but cannot record anything."""
     cluster, team, _ = start(start_cluster, tmp_path, 1)
-    first = team.json("submit", "text", "--seed=2", "--keep-last=1", "--wait")["job"]
+    submit = "submit", "text", "--seed=2", "--keep-last=1", "--expire-after=7d", "--wait"
+    first = team.json(*submit)["job"]
     cluster.run("backup", tmp_path / "backup")
     finished = cluster.workers[0].dir / "finished"
     finished.unlink(missing_ok=True)
     finished.mkdir()
-    second = team.json("submit", "text", "--seed=2", "--keep-last=1", "--epoch=1", "--wait")["job"]
+    second = team.json(*submit, "--epoch=1")["job"]
 
     def is_gone():
         return team.request("GET", f"/v1/jobs/{first}").status == 404
@@ -384,6 +385,7 @@ def test_keep_last_removes_an_epoch_only_once_that_is_recorded(start_cluster, tm
         assert team.request("DELETE", f"/v1/jobs/{second}").status == 503
         finished.rmdir()
         wait_until(is_gone, "a removal that has begun ends")
+        assert b"beyond --keep-last" in cluster.run("events")
         lose_metadata(cluster)
         cluster.run("restore", tmp_path / "backup")
         assert is_gone()

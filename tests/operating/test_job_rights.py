@@ -33,13 +33,18 @@ def test_a_job_goes_on_while_one_token_that_submitted_it_is_valid(start_cluster,
     third.run("wait", job)
 
 
-@pytest.mark.parametrize("then", ["commits", "waits", "loses both"])
-def test_a_restore_knows_of_a_second_token_that_its_backup_lacks(start_cluster, tmp_path, then):
+def submit_twice_around_a_backup(start_cluster, tmp_path):
     cluster, first = start(start_cluster)
     job = first.json("submit", "text", "--seed=1")["job"]
     cluster.run("backup", tmp_path / "backup")
     second = Team(cluster, "a", cluster.json("team", "token", "a")["token"])
     second.run("submit", "text", "--seed=1")
+    return cluster, first, second, job
+
+
+@pytest.mark.parametrize("then", ["commits", "waits", "loses both"])
+def test_a_restore_knows_of_a_second_token_that_its_backup_lacks(start_cluster, tmp_path, then):
+    cluster, first, second, job = submit_twice_around_a_backup(start_cluster, tmp_path)
     cluster.run("team", "revoke", "a", first.token)
     if then == "commits":
         cluster.run("undrain", "worker-0")
@@ -50,6 +55,18 @@ def test_a_restore_knows_of_a_second_token_that_its_backup_lacks(start_cluster, 
     cluster.run("restore", tmp_path / "backup")
     cluster.run("undrain", "worker-0")
     (cluster.fail if then == "loses both" else cluster.run)("wait", job)
+
+
+def test_a_token_that_a_restore_has_lost_outweighs_no_later_revocation(start_cluster, tmp_path):
+    cluster, first, _, job = submit_twice_around_a_backup(start_cluster, tmp_path)
+    cluster.run("team", "set", "a", "--no-roots")  # The worker then has all marks.
+    for turn in range(2):
+        lose_metadata_while_off(cluster, [])
+        cluster.run("restore", tmp_path / "backup")
+        if turn == 0:
+            cluster.run("team", "revoke", "a", first.token)
+            cluster.run("undrain", "worker-0")
+        assert "was revoked" in cluster.fail("wait", job)
 
 
 def test_the_removal_of_a_dataset_fails_only_the_jobs_of_other_teams(start_cluster):

@@ -12,7 +12,8 @@ def is_gone(cluster, job):
 
 
 @needs_root
-def test_an_epoch_expires_on_a_disk_that_has_no_byte_left(cluster, tmp_path):
+@pytest.mark.parametrize("grows", [False, True])
+def test_an_epoch_expires_on_a_disk_that_has_no_byte_left(cluster, tmp_path, grows):
     cluster.add_workers(1, 30)
     cluster.load("a", 1)
     cluster.run("rm", cluster.shuffle("a", "--seed=1"))
@@ -23,6 +24,8 @@ def test_an_epoch_expires_on_a_disk_that_has_no_byte_left(cluster, tmp_path):
         cluster.shell(f"cat /dev/zero >> {cluster.workers[0].dir}/filler 2>&- || true")
         return is_gone(cluster, job)
 
+    if grows and not has_expired():
+        cluster.add_workers(1, 30)
     wait_until(has_expired, "it has expired")
 
 

@@ -30,7 +30,9 @@ void SaveCheckedFile(Disk& disk, const std::string& name, std::string bytes) {
 
 void KeepRoomForCheckedFile(Disk& disk, const std::string& name, size_t bytes) {
   try {
-    disk.Create(name + ".new")->Write(0, std::string(bytes + sizeof(uint32_t), '\0'));
+    const std::string draft = name + ".new";
+    if (std::ranges::count(disk.List(""), draft) > 0 && disk.Open(draft)->Size() > 0) return;
+    disk.Create(draft)->Write(0, std::string(bytes + sizeof(uint32_t), '\0'));
   } catch (const Error&) {
     return;  // The save will tell.
   }

@@ -16,7 +16,10 @@ Task<pb::KeptWitnesses> WitnessFile::Exchange(const pb::KeptWitnesses& told) {
   if (told.has_witnesses()) {
     const std::string bytes = told.witnesses().SerializeAsString();
     if (std::exchange(synced_, std::nullopt) != bytes) {
-      co_await host_->Offload([&] { SaveCheckedFile(*disk_, kFile, bytes); });
+      co_await host_->Offload([&] {
+        SaveCheckedFile(*disk_, kFile, bytes);
+        KeepRoomForCheckedFile(*disk_, kFile, 2 * bytes.size());  // A full cluster may grow.
+      });
     }
     synced_ = bytes;
     co_return pb::KeptWitnesses();

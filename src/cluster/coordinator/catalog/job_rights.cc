@@ -17,27 +17,42 @@ std::string HashOfSubmitters(JobId job) {
   return hash.substr(TokenId(hash).size());
 }
 
-Task<bool> Upholds(MetaStore& meta, std::string token_id, Conditions& unchanged) {
+// What has become of a job's tokens.
+struct Submitters {
+  bool any_lost = false;   // It is newer than a backup that was restored.
+  int64_t revoked_at = 0;  // The latest revision.
+};
+
+Task<bool> Upholds(MetaStore& meta, std::string token_id, Submitters& all, Conditions& unchanged) {
   // A token's id is the beginning of its hash.
   const std::vector<MetaEntry> found =
       co_await meta.ListFirst(keys::Of(keys::kTokens, token_id), 1);
-  if (found.empty()) co_return true;
+  all.any_lost |= found.empty();
+  if (found.empty()) co_return false;
   const MetaEntry& token = found.front();
   if (!IsRevoked(token)) {
     unchanged.push_back({token.key, token.revision});
     co_return true;
   }
+  all.revoked_at = std::max(all.revoked_at, token.revision);
   co_return (co_await meta.Get(keys::Of(keys::kTokens, HashOfKeptJobs(token_id)))).has_value();
 }
 
 Task<> RequireToken(MetaStore& meta, const pb::JobRecord& job, Conditions& unchanged) {
-  if (co_await Upholds(meta, job.submitter(), unchanged)) co_return;
+  const JobId id(job.id());
+  Submitters all;
+  if (co_await Upholds(meta, job.submitter(), all, unchanged) || all.any_lost) co_return;
   std::set<std::string> later(job.later_submitters().begin(), job.later_submitters().end());
-  const std::string marks = keys::Of(keys::kTokens, HashOfSubmitters(JobId(job.id())));
+  const std::string marks = keys::Of(keys::kTokens, HashOfSubmitters(id));
   const MetaListing marked = co_await meta.List(marks, 0);
   for (const MetaEntry& mark : marked.entries) later.insert(mark.key.substr(marks.size()));
   for (const std::string& token_id : later) {
-    if (co_await Upholds(meta, token_id, unchanged)) co_return;
+    if (co_await Upholds(meta, token_id, all, unchanged)) co_return;
+  }
+  // A lost token was valid until the restore, so it outweighs only the revocations before that.
+  if (all.any_lost && !co_await meta.Get(keys::Of(keys::kTokens, HashOfDenial(id)))) {
+    const std::optional<MetaEntry> restore = co_await meta.Get(keys::Of(keys::kLastRestore));
+    if (!restore || all.revoked_at < restore->revision) co_return;
   }
   throw Error(ErrorKind::kDenied, "the token {} was revoked before the job had committed",
               job.submitter());
@@ -80,6 +95,8 @@ std::set<OwnerId> BorrowedDatasets(const pb::JobRecord& job) {
 }
 
 std::string HashOfCommit(JobId job) { return HashOfToken("commit-of:" + IdText(job)); }
+
+std::string HashOfDenial(JobId job) { return HashOfToken("denial-of:" + IdText(job)); }
 
 std::string HashOfSubmitter(JobId job, const std::string& token_id) {
   return HashOfSubmitters(job) + token_id;

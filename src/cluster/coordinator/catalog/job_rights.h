@@ -23,6 +23,10 @@ std::string HashOfCommit(JobId job);
 // know neither. Whatever confirms the end of the first token has the workers record this too.
 std::string HashOfSubmitter(JobId job, const std::string& token_id);
 
+// Is revoked when a withdrawal fails a job from a backup, so that the next restore does not take a
+// token that the last one lost for still valid.
+std::string HashOfDenial(JobId job);
+
 // Those of the job's datasets that belong to other teams.
 std::set<OwnerId> BorrowedDatasets(const pb::JobRecord& job);
 

@@ -123,7 +123,9 @@ class Janitor {
     if (!job) co_return;
     const bool is_epoch = !IsAborted(job->record);
     if (is_epoch) co_await AnnounceRemoval(*coordinator_, *job);
-    const bool is_replaced = is_epoch && job->record.expire_after_seconds() == 0;
+    const uint64_t asked = job->record.expire_after_seconds();
+    const int64_t kept = job->record.expires() - job->record.ended();
+    const bool is_replaced = is_epoch && (asked == 0 || std::cmp_less(kept, asked));
     co_await catalog_->jobs.Remove(*job, Actor(), is_replaced ? kBeyondKeepLast : "expired");
   }
 

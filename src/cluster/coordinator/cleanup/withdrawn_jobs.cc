@@ -35,7 +35,11 @@ class Review {
       job->record.set_error(checked.error().what());
       job->record.set_ended(coordinator_->clock().UnixSeconds());  // The janitor sets its expiry.
       job->record.clear_awaited();
-      if (co_await jobs.Replace(*std::move(job))) co_return;
+      MetaTransaction mark;
+      if (co_await coordinator_->catalog.owners.IsRestored(OwnerId(brief.id()))) {
+        mark.puts.push_back(Revocation(HashOfDenial(JobId(brief.id()))));
+      }
+      if (co_await jobs.Replace(*std::move(job), std::move(mark))) co_return;
     }
   }
 
