@@ -68,6 +68,7 @@ Task<> StandIn::Serve(std::string address, std::string coordinator) {
   server.Handle(*this, &StandIn::Follow);
   server.Handle(*this, &StandIn::Cancel);
   server.Handle(*this, &StandIn::Keep);
+  server.Handle(*this, &StandIn::Prove);
   server.Handle(*this, &StandIn::Cut);
   blobs_.ServeOn(server);
   server.Handle(witness, &Witness::Add);
@@ -225,6 +226,12 @@ Task<pb::Empty> StandIn::Keep(const pb::KeepJob& request) {
     runs_listed_.erase(request.job());
   }
   co_return {};
+}
+
+Task<pb::DiskProof> StandIn::Prove(const pb::ProveDisk& /*request*/) {
+  pb::DiskProof proof;
+  proof.set_state(id_);
+  co_return proof;
 }
 
 Task<pb::CutsOfSegments> StandIn::Cut(const pb::CutSegments& request) {

@@ -72,6 +72,7 @@ class StandIn {
   Task<> Follow(const pb::FollowTasks& request, Caller caller);
   Task<pb::Empty> Cancel(const pb::CancelTask& request);
   Task<pb::Empty> Keep(const pb::KeepJob& request);
+  Task<pb::DiskProof> Prove(const pb::ProveDisk& request);
   Task<pb::CutsOfSegments> Cut(const pb::CutSegments& request);
 
   Host* host_;
