@@ -135,6 +135,7 @@ Task<> WithdrawAndLoseTheMetadata(Cluster& cluster, ApiClient& admin) {
   json step = backup;
   step.erase("eshuf_backup");
   step["last"] = true;
+  step["recounted"] = true;
   const HttpRequest restore{.method = "POST", .path = "/v1/restore", .body = step.dump()};
   co_await admin.Send(restore, 30s);
   ApiClient team(cluster.client, OneCoordinator(cluster, 0, token));
