@@ -30,3 +30,7 @@ ended notices. And a host left while another's coordinator answered, although th
 
 **Still open.** A node that has started since the hosts stopped, or was paused through their farewell, uses its whole notice. The first also knows no id by which to tell its workers, so it holds up all others.
 No data is at risk, and SIGINT ends it. `tests/open/test_open_stopping.py` is expected to fail.
+
+**One more.** With a dead host and a dead worker, the two waits of 30 s came one after the other, which `Stopping.NodesThatAreSignalledTogetherStopInSeconds` showed.
+Workers are now asked as soon as most hosts have said farewell.
+That uncovered another: the first nodes to learn of the stop left at once, and the rest waited 30 s for them. They now stay one more second.

@@ -128,6 +128,8 @@ Task<> NoticeGiver::DrainAndStay() {
   if (!node_.workers.empty()) co_await Drain();
   drain_is_over_ = true;
   co_await staying.Join();
+  // Nodes that had not yet learnt of the stop would have to wait out this one's silence.
+  if (all_stop_since_) co_await host_->Sleep(kNodesHearWithin);
 }
 
 Task<> NoticeGiver::Drain() {
@@ -206,7 +208,7 @@ Task<> NoticeGiver::WatchForAStop() {
 Task<bool> NoticeGiver::AnyStays() {
   const auto staying = [](const auto& last) { return last.staying(); };
   const std::vector workers = Named(hosts_, staying);
-  bool one_stays = !HostsStop();
+  bool one_stays = !MostHosts(&MetadataHost::left);
   co_await ForEach(*host_, workers.size(), kAskedAtOnce,
                    [&](size_t index) { return AskUnlessOneStays(workers[index], one_stays); });
   if (one_stays) {
@@ -216,8 +218,8 @@ Task<bool> NoticeGiver::AnyStays() {
   const auto may_stay = [this](const pb::Peer& one) {
     return !stopped_from_.contains(one.id()) || host_->Now() < stopped_from_.at(one.id());
   };
-  co_return std::ranges::any_of(Named(hosts_, staying),
-                                may_stay);  // The hosts may know more by now.
+  // The hosts may know more by now.
+  co_return std::ranges::any_of(Named(hosts_, staying), may_stay);
 }
 
 // One that its coordinator knew only from the register has no address.
