@@ -66,11 +66,13 @@ TEST(MovedBlocks, AJobWaitsForHoldersThatGotThemAfterItBegan) {
   EXPECT_EQ(Play(1, plan, RebootTheNewHolders).violation, "");
 }
 
+constexpr DatasetPlan kSmallCache{.records = 30'000, .record_bytes_max = 200};
+
 using Strike = std::function<void(Cluster&, Server&)>;
 
-Task<> StrikeAHolderOfACache(Strike strike, Cluster& cluster, ApiClient& api) {
+Task<> StrikeAHolderOfACache(DatasetPlan data, Strike strike, Cluster& cluster, ApiClient& api) {
   constexpr uint32_t kParts = 20;
-  const Records records({.records = 30'000, .record_bytes_max = 200});
+  const Records records(data);
   const SourceFiles source(records, kParts, 1);
   for (uint32_t part = 0; part < kParts; ++part) {
     const Inputs inputs = ListInputs(source.parts()[part], "lines");
@@ -83,7 +85,7 @@ Task<> StrikeAHolderOfACache(Strike strike, Cluster& cluster, ApiClient& api) {
 
 TEST(MovedBlocks, AJobGoesRoundAnOnlyHolderWhoseDiskHangs) {
   const Strike hang = [](Cluster& /*cluster*/, Server& holder) { ++holder.disk.hangs; };
-  EXPECT_EQ(Play(1, {.machines = 5}, std::bind_front(StrikeAHolderOfACache, hang)).violation, "");
+  EXPECT_EQ(Play(1, {.machines = 5}, std::bind_front(StrikeAHolderOfACache, kSmallCache, hang)).violation, "");
 }
 
 void CutOffFrom(size_t others, Cluster& cluster, Server& holder) {
@@ -97,9 +99,19 @@ void CutOffFrom(size_t others, Cluster& cluster, Server& holder) {
 TEST(MovedBlocks, AJobGoesRoundAnOnlyHolderWhoseLinksAreBroken) {
   for (const auto [machines, links] : {std::pair(5U, 4U), {5, 2}, {5, 1}, {3, 2}, {3, 1}, {2, 1}}) {
     const Strike cut = std::bind_front(CutOffFrom, links);
-    const Script script = std::bind_front(StrikeAHolderOfACache, cut);
+    const Script script = std::bind_front(StrikeAHolderOfACache, kSmallCache, cut);
     EXPECT_EQ(Play(1, {.machines = machines}, script).violation, "") << links << " of " << machines;
   }
+}
+
+TEST(MovedBlocks, WhatIsReadAgainRoundBrokenLinksStaysWhileTheJobRuns) {
+  const DatasetPlan data{.records = 40'000, .record_bytes_max = 2000, .compresses = false};
+  const ClusterPlan plan{.worker_memory_bytes = 24'000'000, .links = {.bytes_per_second = 500'000}};
+  const Strike cut = std::bind_front(CutOffFrom, 4);
+  Outcome outcome = Play(1, plan, std::bind_front(StrikeAHolderOfACache, data, cut));
+  EXPECT_EQ(outcome.violation, "");
+  EXPECT_EQ(outcome.counts["job_in_waves"], 1);
+  EXPECT_EQ(outcome.counts["source_reread"], 1);
 }
 
 Task<> RebootDrainingHoldersAndCoordinators(Cluster& cluster, ApiClient& api) {

@@ -253,6 +253,17 @@ std::optional<bool> Weigh(Healer& healer) {
   return settled ? std::optional(uneven) : std::nullopt;
 }
 
+Task<bool> IsReadByAJob(Catalog& catalog, OwnerId dataset) {
+  const auto jobs = co_await catalog.all_jobs.Read();
+  for (const auto& [key, job] : *jobs) {
+    if (job->state() == pb::JobRecord::RUNNING &&
+        std::ranges::count(job->datasets(), dataset, &pb::JobRecord::Input::id) > 0) {
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
 Task<> RearrangeAndDelete(Healer& healer, Holding holding, Finding& finding) {
   CoordinatorContext& coordinator = healer.coordinator;
   Moves moves = std::exchange(finding.moves, Moves::kNone);
@@ -269,10 +280,14 @@ Task<> RearrangeAndDelete(Healer& healer, Holding holding, Finding& finding) {
   if (sight.inventory.cached && !healer.balance.IsLopsided()) moves = Moves::kNone;
   // An epoch may have been given more copies on purpose, since it could not be rebuilt. But on full
   // disks, those copies may be what keeps its dataset from getting its own back.
+  // A job may have had a cache's blocks read again, since its workers cannot reach their holder.
+  const auto lacks_copies = [](const Finding& dataset) { return !dataset.left.none(); };
+  bool is_read = false;
+  if (sight.inventory.cached && plan.has_surplus_copies && moves == Moves::kNone && !vacates) {
+    is_read = co_await IsReadByAJob(coordinator.catalog, holding.owner);
+  }
   const bool leans = plan.has_surplus_copies && !LacksRoomForBlocks(coordinator) &&
-                     healer.agenda.AnyOf(SourcesOf(sight), [](const Finding& dataset) {
-                       return !dataset.left.none();
-                     });
+                     (is_read || healer.agenda.AnyOf(SourcesOf(sight), lacks_copies));
   uint64_t moved = 0;
   if (!leans && (moves != Moves::kNone || vacates || MustRearrange(healer, finding, plan))) {
     Rearrangement wanted{moves, MustRegroup(healer, finding, plan), vacates, fleet_has_changed};
@@ -288,7 +303,7 @@ Task<> RearrangeAndDelete(Healer& healer, Holding holding, Finding& finding) {
   const bool cannot_spread = moved == 0 && plan.can_spread;
   if (moved == 0 && !plan.has_leftovers && !cannot_spread) co_return;
   const uint64_t left = co_await Delete(coordinator, holding, sight.survey.holders());
-  if (leans) throw Error(ErrorKind::kUnavailable, "its copies stay while a dataset lacks some");
+  if (leans) throw Error(ErrorKind::kUnavailable, "its copies stay while {}", is_read ? "a job reads it" : "a dataset lacks some");
   if (cannot_spread) throw Error(ErrorKind::kUnavailable, "no other rack takes its copies");
   finding.tidy_fingerprint = left;
 }
