@@ -24,16 +24,15 @@ it has shown that 0.4.0 lacks it, and has picked the commit by reading.
 
 ## Not traced
 
-- `WavePace.AHiccupCostsAboutItsLengthAndMarksNoWorker` misses its bound in 1 of 25 seeds.
-- In 2 of 9,000 seeds, a job or a read beside a slow or badly linked machine passed the simulator's bound. In one of 5,000 earlier ones, the removal of a dataset never ended.
+- `WavePace.AHiccupCostsAboutItsLengthAndMarksNoWorker` misses its bound in 1 of 25 seeds, and later by 0.05 s in 1 of 12.
+- In 2 of 9,000 seeds, a job or a read beside a slow or badly linked machine passed the simulator's bound. In one of 5,000 earlier ones, the removal of a dataset never ended. None of that showed in 25,000 later seeds.
 - On a busy host, no notice of 10 s ended in time, where 0.4.0 managed three of seven. A notice now also waits for running loads.
 - Once, the checker got a 403 just after workers were killed. Another test's cluster had probably taken a dead worker's port.
 
 ## Leads
 
-- A job on a cache may fail for good while the only machines with its mount reboot. A throttled export to S3 may hold up jobs.
+- A job on a cache may fail for good while the only machines with its mount reboot.
 - Restarting the only metadata host while all workers have notice ends those notices.
-- A coordinator that is cut off from the workers a third time held its jobs for 28 s, in 2 of 3 runs. Under stalls of 15 s, a tester saw no commit within 210 s.
 - Teams of one name from 0.4.0 share one mark of removal. `team rm` after restoring an older backup may strand that team's data.
 - A `Bookmark` over [folders that come in turn](bugs/bookmark-over-folders-in-turn.md), with two numbered passes each, resumed wrongly at 6 of 21 steps. So did [a save just after a look](bugs/saved-look-without-a-loop.md), with no loop open.
 - `test_a_load_that_fits_outlasts_a_killed_one_of_its_part` passes even if the load is charged in full.

@@ -85,7 +85,9 @@ Task<> StrikeAHolderOfACache(DatasetPlan data, Strike strike, Cluster& cluster, 
 
 TEST(MovedBlocks, AJobGoesRoundAnOnlyHolderWhoseDiskHangs) {
   const Strike hang = [](Cluster& /*cluster*/, Server& holder) { ++holder.disk.hangs; };
-  EXPECT_EQ(Play(1, {.machines = 5}, std::bind_front(StrikeAHolderOfACache, kSmallCache, hang)).violation, "");
+  EXPECT_EQ(
+      Play(1, {.machines = 5}, std::bind_front(StrikeAHolderOfACache, kSmallCache, hang)).violation,
+      "");
 }
 
 void CutOffFrom(size_t others, Cluster& cluster, Server& holder) {

@@ -14,4 +14,4 @@ then makes no more of them than one that takes all of its input.
 **Cost.** Such a job makes more and smaller pulls than before. That has not been timed.
 
 **What remains.** Workers of under about 90 MB keep the runs of open waves in scratch files. Those are usually gone before the kernel writes them out,
-but a count of system calls shows each byte twice.
+but a count of system calls shows each byte twice. That may be what the tester saw: with 200 such sources and an epoch of 2.06 GB on disk, the workers wrote 4.31 GB, of which the kernel cancelled 2.23.

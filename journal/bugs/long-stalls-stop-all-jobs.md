@@ -34,7 +34,7 @@ regular turns, it showed no commit in 6,000 s.
 | At its commit. | That wanted three machines to be heard at one moment. | A job also writes to workers that stall, if it has no others. |
 | At its commit, beside a dead machine. Only the simulator showed this. | A copy needed both ends to be heard at once, and an answer within 5 s. | A job's copies have its slack. |
 
-Every copy that a commit counts has still been confirmed by its holder.
+On real processes, the two jobs of 30 MB then committed after 65 and 177 s, and one of 100 MB after 459 s. Every copy that a commit counts has still been confirmed by its holder.
 
 **Cost.** Within the slack, a commit that has too few other machines waits for a dead one, and does not yet say that it lacks machines. Such jobs are slow, because two workers that are never awake together exchange one
 socket buffer in each round. In the simulator, with six workers that run for 1 to 3 s between stalls of 15 s, 2 to 30 MB take 4 to 21 rounds, 100 MB about 75, and 5 MB that need three copies 60 to over 200.

@@ -26,3 +26,6 @@ On two machines the link was not even reported, since no pull ever ended to show
 **Test.** `MovedBlocks.AJobGoesRoundAnOnlyHolderWhoseLinksAreBroken`, with two to five machines, and one to all of the holder's links.
 
 **Cost.** One broken link has one machine's share of a cache read again, and by each later job if the healer has removed the second copies by then.
+
+**What failed.** With the first form, the healer deleted the new copies as surplus within seconds, and a job in waves read them twenty times. A cache now keeps its surplus copies while a job runs on it,
+unless the disks are short of room. That also holds for those left by a machine that has returned. `MovedBlocks.WhatIsReadAgainRoundBrokenLinksStaysWhileTheJobRuns` shows it.

@@ -303,7 +303,9 @@ Task<> RearrangeAndDelete(Healer& healer, Holding holding, Finding& finding) {
   const bool cannot_spread = moved == 0 && plan.can_spread;
   if (moved == 0 && !plan.has_leftovers && !cannot_spread) co_return;
   const uint64_t left = co_await Delete(coordinator, holding, sight.survey.holders());
-  if (leans) throw Error(ErrorKind::kUnavailable, "its copies stay while {}", is_read ? "a job reads it" : "a dataset lacks some");
+  if (leans)
+    throw Error(ErrorKind::kUnavailable, "its copies stay while {}",
+                is_read ? "a job reads it" : "a dataset lacks some");
   if (cannot_spread) throw Error(ErrorKind::kUnavailable, "no other rack takes its copies");
   finding.tidy_fingerprint = left;
 }
