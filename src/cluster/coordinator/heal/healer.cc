@@ -253,7 +253,10 @@ std::optional<bool> Weigh(Healer& healer) {
   return settled ? std::optional(uneven) : std::nullopt;
 }
 
-Task<bool> IsReadByAJob(Catalog& catalog, OwnerId dataset) {
+// A job may have had a cache's blocks read again, since its workers cannot reach their holder.
+Task<bool> HasSurplusInUse(Catalog& catalog, const Sight& sight, const HealingPlan& plan, bool must_move) {
+  if (must_move || !sight.inventory.cached || !plan.has_surplus_copies) co_return false;
+  const OwnerId dataset = sight.holding.owner;
   const auto jobs = co_await catalog.all_jobs.Read();
   for (const auto& [key, job] : *jobs) {
     if (job->state() == pb::JobRecord::RUNNING &&
@@ -280,16 +283,14 @@ Task<> RearrangeAndDelete(Healer& healer, Holding holding, Finding& finding) {
   if (sight.inventory.cached && !healer.balance.IsLopsided()) moves = Moves::kNone;
   // An epoch may have been given more copies on purpose, since it could not be rebuilt. But on full
   // disks, those copies may be what keeps its dataset from getting its own back.
-  // A job may have had a cache's blocks read again, since its workers cannot reach their holder.
   const auto lacks_copies = [](const Finding& dataset) { return !dataset.left.none(); };
-  bool is_read = false;
-  if (sight.inventory.cached && plan.has_surplus_copies && moves == Moves::kNone && !vacates) {
-    is_read = co_await IsReadByAJob(coordinator.catalog, holding.owner);
-  }
-  const bool leans = plan.has_surplus_copies && !LacksRoomForBlocks(coordinator) &&
-                     (is_read || healer.agenda.AnyOf(SourcesOf(sight), lacks_copies));
+  const bool must_move = moves != Moves::kNone || vacates;
+  const bool is_read = co_await HasSurplusInUse(coordinator.catalog, sight, plan, must_move);
+  const bool leans =
+      plan.has_surplus_copies && !LacksRoomForBlocks(coordinator) &&
+      (is_read || healer.agenda.AnyOf(SourcesOf(sight), lacks_copies));
   uint64_t moved = 0;
-  if (!leans && (moves != Moves::kNone || vacates || MustRearrange(healer, finding, plan))) {
+  if (!leans && (must_move || MustRearrange(healer, finding, plan))) {
     Rearrangement wanted{moves, MustRegroup(healer, finding, plan), vacates, fleet_has_changed};
     const bool regroups = wanted.regroups;
     if (regroups && moves == Moves::kNone) (void)Weigh(healer);
@@ -303,9 +304,7 @@ Task<> RearrangeAndDelete(Healer& healer, Holding holding, Finding& finding) {
   const bool cannot_spread = moved == 0 && plan.can_spread;
   if (moved == 0 && !plan.has_leftovers && !cannot_spread) co_return;
   const uint64_t left = co_await Delete(coordinator, holding, sight.survey.holders());
-  if (leans)
-    throw Error(ErrorKind::kUnavailable, "its copies stay while {}",
-                is_read ? "a job reads it" : "a dataset lacks some");
+  if (leans) throw Error(ErrorKind::kUnavailable, "its surplus copies are still of use");
   if (cannot_spread) throw Error(ErrorKind::kUnavailable, "no other rack takes its copies");
   finding.tidy_fingerprint = left;
 }
