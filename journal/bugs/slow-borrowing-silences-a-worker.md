@@ -1,4 +1,4 @@
-# A full worker fell silent while it borrowed dictionaries slowly
+# A full worker fell silent while it borrowed dictionaries slowly (partly open)
 
 **Found by** a reviewer (a model), who ran an eased test with about its first delay. See [the review](../changed-tests-reviewed.md).
 
@@ -15,4 +15,8 @@ And every 30 s the worker fetches all lacking dictionaries anew, in case its dis
 
 **Cost.** Two borrowings are wasted for such a piece. A single call to the coordinator that takes 2 s still silences the worker.
 
-**Test.** `Reading.AFullWorkerThatBorrowsDictionariesSlowlyNeverFallsSilent`, with four of those seeds, among which each cause showed.
+**Still open.** Once other changes had shifted the dice, one of four seeds failed again. A piece of the least size can hold three short records, and one borrowing now and then takes over a second,
+probably for a new connection. Giving a piece up sooner left 11 of 32 seeds failing, and 4 with a least size of 128 bytes too. Renewing no codebook on a full disk did not help. None of those was kept.
+Holding back a few bytes of each piece, to send during the next one's borrowings, was not tried.
+
+**Tests.** `Reading.AFullWorkerThatBorrowsDictionariesSlowlySeldomFallsSilent`. `OpenBug.AFullWorkerThatBorrowsDictionariesSlowlyNeverFallsSilent` is expected to fail, and has calls of 0.45 s so that it does so soon.

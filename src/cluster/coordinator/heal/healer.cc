@@ -254,7 +254,8 @@ std::optional<bool> Weigh(Healer& healer) {
 }
 
 // A job may have had a cache's blocks read again, since its workers cannot reach their holder.
-Task<bool> HasSurplusInUse(Catalog& catalog, const Sight& sight, const HealingPlan& plan, bool must_move) {
+Task<bool> HasSurplusInUse(Catalog& catalog, const Sight& sight, const HealingPlan& plan,
+                           bool must_move) {
   if (must_move || !sight.inventory.cached || !plan.has_surplus_copies) co_return false;
   const OwnerId dataset = sight.holding.owner;
   const auto jobs = co_await catalog.all_jobs.Read();
@@ -286,9 +287,8 @@ Task<> RearrangeAndDelete(Healer& healer, Holding holding, Finding& finding) {
   const auto lacks_copies = [](const Finding& dataset) { return !dataset.left.none(); };
   const bool must_move = moves != Moves::kNone || vacates;
   const bool is_read = co_await HasSurplusInUse(coordinator.catalog, sight, plan, must_move);
-  const bool leans =
-      plan.has_surplus_copies && !LacksRoomForBlocks(coordinator) &&
-      (is_read || healer.agenda.AnyOf(SourcesOf(sight), lacks_copies));
+  const bool leans = plan.has_surplus_copies && !LacksRoomForBlocks(coordinator) &&
+                     (is_read || healer.agenda.AnyOf(SourcesOf(sight), lacks_copies));
   uint64_t moved = 0;
   if (!leans && (must_move || MustRearrange(healer, finding, plan))) {
     Rearrangement wanted{moves, MustRegroup(healer, finding, plan), vacates, fleet_has_changed};
