@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from open_bugs import open_bug, the_bug
 
 from eshuf import Client, RefusedError, open_folder
 
@@ -44,18 +45,21 @@ def test_locate_needs_the_carry_and_names_the_documents_of_a_batch(
     assert {FIRST_ID + int(x.split(b":")[1]) for x in lines} == {*batch.inputs.ravel()} - {EOS}
 
 
-@pytest.mark.parametrize("kind", ["short list", "long list", "folder", "resting source"])
+HASHED = pytest.param("folder with a long list", marks=open_bug("it has only the list's hash"))
+
+
+@pytest.mark.parametrize("kind", ["short list", "long list", "folder", "resting source", HASHED])
 def test_the_carry_of_an_excluded_document_is_refused(cluster, client, names, stop, kind, tmp_path):
     (short, long), (after, carry) = names, stop
 
     def without(document):
-        exclude = {long: [document], short: range(10_001 if kind == "long list" else 0)}
+        exclude = {long: [document], short: range(10_001 if "long list" in kind else 0)}
         job = client.submit(names, exclude=exclude, **after)
         if kind == "resting source":
             job.wait()
             job = client.submit(short, seed=42, epoch=2, after=f"{job.name}:0", repeat=[1])
         epoch = job.wait()
-        if kind == "folder":
+        if "folder" in kind:
             cluster.run("get", job.name, "-o", tmp_path / job.name)
             epoch = open_folder(tmp_path / job.name)
         return epoch.sequences(LENGTH, carry)
@@ -63,6 +67,8 @@ def test_the_carry_of_an_excluded_document_is_refused(cluster, client, names, st
     carried = carry[0] - FIRST_ID
     assert without((carried + 1) % DOCUMENTS)[0].inputs.tolist() == carry[:LENGTH]
     sequences = without(carried)
+    with the_bug():
+        assert sequences.is_carry_excluded
     with pytest.raises(RefusedError, match="carry is the rest of a document"):
         sequences.batch(0, 1)
     # A run that has passed it can resume.
