@@ -15,6 +15,7 @@ One such record has no lease. It is in no backup, and nothing needs it but the o
 
 **Test.** `test_a_coordinator_of_an_earlier_release_is_kept_off_the_board`, and the tester's own with the real 0.4.0.
 
-**Cost.** In an upgrade of one node at a time, old coordinators start no job once a new one is up.
+**Cost.** In an upgrade of one node at a time, old coordinators start no job once a new one is up. To go back after that, every metadata host needs its earlier folder, or a restore.
+A third tester found that the manual did not say so.
 
 **Left.** An old coordinator that was the janitor before the upgrade began stays so until it is stopped.

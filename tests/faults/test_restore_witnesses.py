@@ -1,6 +1,7 @@
 """What was confirmed as ended stays ended, whichever machines a restore hears."""
 
 import hashlib
+import shutil
 
 import pytest
 from restoring import drained, lose_metadata, lose_metadata_while_off
@@ -274,6 +275,30 @@ def test_a_restore_waits_beside_a_witness_with_an_old_disk(start_cluster, tmp_pa
     lose_metadata_while_off(cluster, [knowing])
     assert_restore_waits_for(cluster, [knowing], tmp_path / "backup")
     assert team.request("GET", "/v1/jobs").status == 401
+
+
+def test_a_restore_waits_for_each_worker_of_a_machine(make_nodes, tmp_path):
+    nodes = make_nodes(1)
+    nodes.launch(0, "--workers=0")
+    nodes.launch(1, "--listen", nodes.host(1), "--workers=2")
+    nodes.await_workers(2)
+    token = nodes.json("team", "add", "a")["token"]
+    nodes.run("backup", tmp_path / "backup")
+    knowing, unaware = nodes.processes(1, "workers")
+    unaware.pause()
+    nodes.run("team", "revoke", "a", token)
+    nodes.running[0].terminate()
+    nodes.running[0].wait()
+    shutil.rmtree(tmp_path / "n0/etcd-0")
+    unaware.kill()  # Its node starts it again.
+    knowing.pause()
+    try:
+        nodes.launch(0, "--workers=0")
+        nodes.await_workers(1)
+        assert_restore_waits_for(nodes, [knowing], tmp_path / "backup")
+    finally:
+        knowing.resume()
+    assert "token" in nodes.fail("jobs", env=nodes.environment | {"ESHUF_TOKEN": token})
 
 
 def test_most_machines_serve_a_restore_that_is_given_their_number(start_cluster, tmp_path):

@@ -179,15 +179,27 @@ void RequireMostOfList(const pb::Witnesses& list, const MachineOfWorker& heard,
   RequireMostMachines(counted, former);
 }
 
+// Any one worker may have recorded for its machine. A new one there has taken another's place.
+std::set<std::string> MachinesWithAbsentees(const MachineOfWorker& listed,
+                                            const MachineOfWorker& heard) {
+  std::multiset<std::string> new_on;
+  for (const auto& [worker, machine] : heard) {
+    if (!listed.contains(worker)) new_on.insert(machine);
+  }
+  std::set<std::string> absent;
+  for (const auto& [worker, machine] : listed) {
+    if (!heard.contains(worker) && new_on.extract(machine).empty()) absent.insert(machine);
+  }
+  return absent;
+}
+
 // A machine does not know that it was given up while it was cut off, or that its disk is an old
 // one. The operator's count stands in for the absent, unless it shows that some who answer have
 // left.
 void RequireWholeList(const pb::Witnesses& list, const MachineOfWorker& heard,
                       const MachineOfWorker& staying, const FormerCluster& former) {
   const MachineOfWorker listed = Listed(list.present());
-  std::set<std::string> absent = MachinesOf(listed);
-  for (const std::string& machine : MachinesOf(heard)) absent.erase(machine);
-  for (const std::string& machine : MachinesAmong(listed, heard)) absent.erase(machine);
+  const std::set<std::string> absent = MachinesWithAbsentees(listed, heard);
   if (absent.empty()) return;
   if (!former.recounted) {
     throw Error(ErrorKind::kUnavailable,

@@ -36,11 +36,12 @@ Task<HttpResponse> TrimPart(CoordinatorContext& coordinator, const ApiCall& call
   }
   pb::TrimRequest reply;
   if (request.names().empty()) {
-    reply.set_permit(coordinator.host.Random() | 1);
     pb::PermitDeletion permit;
     permit.set_owner(load.upload);
-    permit.set_permit(reply.permit());
-    (void)co_await Try(coordinator.fleet.rpc.Ask(worker->peer(), permit, kDeadAfter));
+    permit.set_permit(coordinator.host.Random() | 1);
+    const auto given = co_await Try(coordinator.fleet.rpc.Ask(worker->peer(), permit, kDeadAfter));
+    // One that arrives late could follow a receipt, so the load then gets one that is void.
+    reply.set_permit(given.ok() ? permit.permit() : permit.permit() ^ 2);
     co_return ProtobufResponse(reply);
   }
   if (!co_await IsAlone(coordinator.catalog, load)) {
