@@ -81,7 +81,7 @@ Task<> Replicator::Copy(const Survey& survey, pb::Segment& segment, uint32_t cop
   const Copies found = survey.Of(blob);
   std::vector<WorkerId> apart = found.good;
   while (apart.size() < copies) {
-    const auto worker = co_await copier_.Copy(blob, found.good, apart, Urgency::kCommit);
+    const auto worker = co_await copier_.Copy(blob, found.Readable(), apart, Urgency::kCommit);
     if (!worker) throw Error(ErrorKind::kUnavailable, "{} cannot be copied", blob.name());
     apart.push_back(*worker);
     if (!Lists(blob, *worker)) blob.add_holders(*worker);

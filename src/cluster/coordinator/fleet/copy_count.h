@@ -14,7 +14,7 @@ namespace eshuf {
 // Where a blob is. In each list, its listed holders come first.
 struct Copies {
   std::vector<WorkerId> good;   // Each on a machine of its own.
-  std::vector<WorkerId> other;  // As sound, but on a draining worker or a machine that has one.
+  std::vector<WorkerId> other;  // On a draining worker, a failing disk or a machine that has one.
   std::vector<WorkerId> away;   // Listed and silent, and no copy is made in their place as yet.
   std::vector<WorkerId> gone;   // The other listed holders that are silent, or cannot read it.
 

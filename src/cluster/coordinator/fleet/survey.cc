@@ -32,6 +32,9 @@ size_t AskedAtOnce(size_t blobs, size_t workers) {
 // A disk that fails its test may have lost any copy, though no read has met that yet.
 bool IsSound(const Member& member) { return member.live && !member.disk_fails(); }
 
+// Its worker may still list its blobs from the page cache, and give some of them.
+bool FailedItsTest(const Member& member) { return member.heartbeat.disk_unwritable(); }
+
 // Returns whether all listed holders that answer have their copies.
 Task<bool> Count(Fleet fleet, const Survey& survey, Redundancy& found) {
   const Roster& roster = fleet.roster;
@@ -41,13 +44,16 @@ Task<bool> Count(Fleet fleet, const Survey& survey, Redundancy& found) {
     for (const auto& [name, member] : roster.ByName()) {
       machine_of[member->id()] = LocationOf(*member).machine;
       const bool hangs = member->disk_fails() && member->reach == Reach::kMute;
-      if ((!member->live || hangs) && !member->drains()) silent.insert(member->id());
+      if ((!member->live || hangs || FailedItsTest(*member)) && !member->drains())
+        silent.insert(member->id());
     }
   }
   const auto on_silent_machines = [&](const Copies& copies) {
     std::set<uint64_t> machines;
-    for (const WorkerId id : copies.gone) {
-      if (silent.contains(id)) machines.insert(machine_of[id]);
+    for (const auto* some : {&copies.gone, &copies.other}) {
+      for (const WorkerId id : *some) {
+        if (silent.contains(id)) machines.insert(machine_of[id]);
+      }
     }
     for (const WorkerId id : copies.good) machines.erase(machine_of[id]);
     return machines.size();
@@ -79,7 +85,7 @@ uint64_t FingerprintOf(const Member& worker, uint64_t name_sum) {
   if (name_sum == 0) return 0;
   const Location location = LocationOf(worker);
   const uint64_t run = worker.heartbeat.incarnation() + (worker.drains() ? 1 : 0) +
-                       location.machine + (3 * location.rack);
+                       (FailedItsTest(worker) ? 2 : 0) + location.machine + (3 * location.rack);
   return XXH3_64bits_withSeed(&name_sum, sizeof name_sum, run);
 }
 
@@ -252,6 +258,7 @@ Task<> Survey::Ask(Fleet fleet, WorkerId id, Duration patience) {
     if (held.ok()) {
       fingerprint_ += FingerprintOf(*member, held.value().name_sum());
       answer.held = std::move(held.value());
+      answer.disk_failed = FailedItsTest(*member);
     }
   }
   answer.silence = roster.Silence(id) - (grace_ > 0s ? roster.slack() : 0s);
@@ -290,7 +297,8 @@ Task<> Survey::NameStrays(Fleet fleet, WorkerId id, std::vector<uint64_t> marks,
 // Returns the marks of the strays that it has not named.
 Task<std::vector<uint64_t>> Survey::Note(Host& host, Answer answer) {
   Worker& worker = workers_[answer.worker] = {
-      .location = answer.location, .drains = answer.is_draining && !scope_.draining_count};
+      .location = answer.location,
+      .drains = answer.disk_failed || (answer.is_draining && !scope_.draining_count)};
   if (!answer.held) {
     all_answered_ = false;
     worker.silence = std::max<Duration>(answer.silence, 1us);

@@ -39,7 +39,8 @@ struct SurveyScope {
 };
 
 // What one worker adds to an owner's fingerprint. That changes if a blob comes, goes or turns out
-// unreadable, and if a worker with one falls silent, restarts, is drained, or counts as elsewhere.
+// unreadable, and if a worker with one falls silent, restarts, is drained, fails its disk's test,
+// or counts as elsewhere.
 uint64_t FingerprintOf(const Member& worker, uint64_t name_sum);
 
 using WorkerTest = std::function<bool(const Member&)>;
@@ -58,6 +59,7 @@ class Survey {
     Duration silence{};
     bool is_draining = false;
     bool is_maintained = false;
+    bool disk_failed = false;  // Its last test. Its copies are sources, and are to be replaced.
   };
 
   // As Take, from answers that are at hand.
@@ -108,6 +110,7 @@ class Survey {
   [[nodiscard]] const std::vector<WorkerId>& holders() const { return holders_; }  // Of any blob.
   [[nodiscard]] bool all_answered() const { return all_answered_; }    // And could read all.
   [[nodiscard]] bool asked_in_vain() const { return asked_in_vain_; }  // Of a live worker.
+  [[nodiscard]] bool IsOnlyASource(WorkerId worker) const { return WorkerOf(worker).drains; }
   [[nodiscard]] uint64_t NameSumOf(WorkerId worker) const { return WorkerOf(worker).name_sum; }
   [[nodiscard]] uint64_t fingerprint() const { return fingerprint_; }
 

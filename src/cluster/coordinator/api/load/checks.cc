@@ -134,7 +134,8 @@ Task<> NoteShortBlobs(Fleet fleet, BlobList blobs, ReceiptStates states, uint32_
     pb::Blob& doubted = *reply.add_doubted();
     doubted.set_name(blob.name());
     for (const WorkerId holder : HoldersOf(blob)) {
-      if (std::ranges::count(readable, holder) == 0) doubted.add_holders(holder);
+      if (std::ranges::count(readable, holder) == 0 || survey.IsOnlyASource(holder))
+        doubted.add_holders(holder);
     }
   }
 }

@@ -5,7 +5,6 @@ import os
 import re
 import subprocess
 
-from open_bugs import open_bug, the_bug, within
 from small_disks import cluster_on_small_disks  # noqa: F401
 
 from harness import wait_until
@@ -28,7 +27,6 @@ def fewest_sound_copies(cluster):
     return min(collections.Counter(sound).values())
 
 
-@open_bug("a holder that fails its test is asked for its list, and that counts", strict=False)
 def test_a_load_counts_no_copy_on_a_failing_disk(cluster):
     cluster.flags.append("--workers=4")
     cluster.up()
@@ -38,11 +36,9 @@ def test_a_load_counts_no_copy_on_a_failing_disk(cluster):
         fail_a_holder(cluster)
         said = load.communicate()
     assert load.returncode == 0, said
-    with the_bug():
-        assert fewest_sound_copies(cluster) == 3
+    assert fewest_sound_copies(cluster) == 3
 
 
-@open_bug("a failing disk's copies count for as long as its worker can list them", strict=False)
 def test_the_healer_misses_the_copies_on_a_failing_disk(cluster):
     def misses_copies():
         return re.search(rb'"copies_missing": ?[1-9]', cluster.attempt("health", "--json").stdout)
@@ -51,5 +47,4 @@ def test_the_healer_misses_the_copies_on_a_failing_disk(cluster):
     cluster.load("data", 1)
     fail_a_holder(cluster)
     wait_until(lambda: b"read-only disk" in cluster.attempt("health").stdout, "the fault is known")
-    with the_bug():
-        assert within(5, misses_copies)
+    wait_until(misses_copies, "the healer misses the copies")
