@@ -22,6 +22,19 @@ tied a withheld dataset to a later load of its name after a restore, and was men
 A mistake of ours weakens their comparisons. The programs that they were given as those from before the fixes were really 0.4.0's. So where a tester says that a fix caused a bug,
 it has shown that 0.4.0 lacks it, and has picked the commit by reading.
 
+## The third eleven testers
+
+Three tested the code after the second fixes, and found 22 bugs, of which two lost data. The others tried the next fixes. A new rule for ending notices lost data in five ways,
+which two testers found in turn and no release had. Keeping 0.4.0's coordinators out took two attempts. Two recorded runs before those fixes, with 21,938 events, showed no loss and no wrong byte.
+
+Testers called these tests less strict than before, and they stay so:
+
+- The simulator gives a load on the slowest links more than 45 s.
+- The test of slow dictionaries has four seeds and not twelve, and allows two silences. Its bug is still open.
+- Two tests of trainers have other set-ups, since the old ones are now refused. Seven restores are given `--machines`.
+- A node in maintenance now waits for hosts that have crashed, and a stop beside a dead node has 30 s more.
+- The open tests of repairs, of surplus copies, of quick returns and of a notice after stalls became smaller ones, partly in the simulator. They passed once in their old form.
+
 ## Not traced
 
 - `WavePace.AHiccupCostsAboutItsLengthAndMarksNoWorker` misses its bound in 1 of 25 seeds, and later by 0.05 s in 1 of 12.
@@ -31,8 +44,10 @@ it has shown that 0.4.0 lacks it, and has picked the commit by reading.
 
 ## Leads
 
-- A job on a cache may fail for good while the only machines with its mount reboot.
-- Restarting the only metadata host while all workers have notice ends those notices.
-- Teams of one name from 0.4.0 share one mark of removal. `team rm` after restoring an older backup may strand that team's data.
-- A `Bookmark` over [folders that come in turn](bugs/bookmark-over-folders-in-turn.md), with two numbered passes each, resumed wrongly at 6 of 21 steps. So did [a save just after a look](bugs/saved-look-without-a-loop.md), with no loop open.
-- `test_a_load_that_fits_outlasts_a_killed_one_of_its_part` passes even if the load is charged in full.
+- A reader can still be told of a loss if the holders of an epoch that cannot be rebuilt are killed and then drained: in 6 of 27 runs.
+- While workers stalled in turn, a job committed 30 s after its only segment was wiped. The epoch was rebuilt.
+- A load waits only a second for a disk whose last test took over 2 s. A restore cannot wait for machines that no disk which answers has heard of.
+- A reader's rebuild that waits for a slow store may hold up other rebuilds and drains. An old shelf may point a moved cache back at its old path.
+- A node that is paused for 30 s may count that as the others' silence.
+- `gather_for_metrics` may cut real rows with `tail="short"`, or with a `collate_fn` that filters.
+- Teams of one name from 0.4.0 share one mark of removal. `team tokens` lists tokens that a new secret has voided.

@@ -161,7 +161,7 @@ Task<> LeaveBeforeASuccessorIsUp(bool with_a_metadata_host, Cluster& cluster, Ap
   co_await AddDataset(api, "data", 100'000, 10);
   const size_t blocks = PlacesOf(cluster, kBlocks).size();
   TaskGroup nodes(cluster.client);
-  if (with_a_metadata_host) nodes.Spawn(StopMetadataHost(cluster, 0, 10s));
+  if (with_a_metadata_host) nodes.Spawn(StopMetadataHost(cluster, 0, 5min));
   for (size_t machine = 0; machine < cluster.plan.machines; ++machine)
     nodes.Spawn(Leave(cluster, machine, 5min));
   co_await cluster.client.Sleep(4min);

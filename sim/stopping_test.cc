@@ -130,6 +130,43 @@ TEST(Stopping, ARestartOfTheOnlyHostEndsNoNotice) {
   PlaySeeds(plan, std::bind_front(RestartTheOnlyHost, 3, 20s, 10min));
 }
 
+Task<> ReturnAfterTheFarewell(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 20);
+  WorkerOn(cluster, 3).Halt(false);
+  Nodes nodes(cluster);
+  nodes.StopHost(0, 40s);
+  for (const size_t machine : {0, 1, 2}) nodes.StopMachine(machine, 55s);
+  co_await cluster.client.Sleep(50s);
+  WorkerOn(cluster, 3).Resume(false);
+  co_await cluster.client.Sleep(3min);
+  EXPECT_EQ(nodes.running(), 3);
+}
+
+TEST(Stopping, AWorkerThatWasAwayAtTheFarewellStillStays) {
+  PlaySeeds({.machines = 4, .coordinators = 1, .copies = 1}, ReturnAfterTheFarewell);
+}
+
+// No machine is left to take the data, so the drains go on.
+Task<> RestartTheLeavingHostsCoordinator(Duration away, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 20);
+  Nodes nodes(cluster);
+  nodes.StopHost(0, 0s);
+  for (const size_t machine : {0, 1, 2}) nodes.StopMachine(machine, 0s);
+  co_await cluster.client.Sleep(8s);
+  cluster.coordinators.front().Halt(false);
+  co_await cluster.client.Sleep(away);
+  cluster.coordinators.front().Resume(false);
+  co_await cluster.client.Sleep(1min);
+  EXPECT_EQ(nodes.running(), 4);
+}
+
+TEST(Stopping, AHostStaysForDrainsAlthoughItsCoordinatorRestarts) {
+  for (const Duration away : {1s, 20s}) {
+    PlaySeeds({.machines = 3, .coordinators = 3},
+              std::bind_front(RestartTheLeavingHostsCoordinator, away));
+  }
+}
+
 // The host does not drain, and the machines are signalled just before it goes.
 Task<> LoseSightOfTheOneThatStays(Duration from, Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 100'000, 20);

@@ -114,9 +114,11 @@ def test_a_host_stays_while_drains_need_its_member_of_etcd(start):
             nodes.running[index].terminate()
         with pytest.raises(subprocess.TimeoutExpired):
             nodes.running[0].wait(10)
+        launch(nodes, 4)
+        await_stop(nodes, 0, 3)
     finally:
         member.resume()
-    await_stop(nodes, 0)
+    assert "node_drained" in log_of(nodes, 3)
 
 
 def test_a_maintenance_that_has_just_ended_excuses_no_drain(start):

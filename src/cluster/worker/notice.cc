@@ -164,23 +164,25 @@ Task<std::string> NoticeGiver::WhatIsAwaited() {
   co_return "a coordinator to answer. SIGINT stops the node as it is";
 }
 
-// The others must hear a metadata host's farewell, and their drains need most hosts.
+// The others must hear a metadata host's farewell, and their drains may need its etcd.
 Task<> NoticeGiver::StayForOthers() {
   if (!node_.own_coordinator) co_return;
   const MetadataHost& own = hosts_[*node_.own_coordinator];
   const pb::NoticeReply& word = own.last_word;
   const Instant began = host_->Now();
-  for (Instant answered = began;; co_await news_.Wait()) {
+  Instant answered = began;
+  Instant needed_until = began;  // A coordinator that restarts must first hear the others again.
+  for (;; co_await news_.Wait()) {
     const Instant now = host_->Now();
+    if (word.others_wait()) needed_until = now + kStopSpread;
+    const bool is_needed = now < needed_until && !all_stop_since_;
     bool is_free = now - answered > kOwnCoordinatorPatience;
     if (own.answers == true) {
       answered = now;
       const bool more_may_stop = now - began < kStopSpread && (drains_ || word.others_listen());
-      const bool is_spare = word.all_members_vote() && MostHosts(&MetadataHost::stays);
-      const bool is_needed = word.others_wait() && !is_spare;
-      is_free = word.others_know() && (all_stop_since_ || (!more_may_stop && !is_needed));
+      is_free = word.others_know() && (all_stop_since_ || !more_may_stop);
     }
-    if (is_free && drain_is_over_) co_return;
+    if (is_free && !is_needed && drain_is_over_) co_return;
   }
 }
 
@@ -207,7 +209,12 @@ Task<> NoticeGiver::WatchForAStop() {
 
 Task<bool> NoticeGiver::AnyStays() {
   const auto staying = [](const auto& last) { return last.staying(); };
-  const std::vector workers = Named(hosts_, staying);
+  std::vector workers = Named(hosts_, staying);
+  // A host that answers would tell of their return.
+  if (std::ranges::none_of(hosts_, [](const auto& one) { return one.answers == true; })) {
+    std::ranges::copy(Named(hosts_, [](const auto& last) { return last.may_return(); }),
+                      std::back_inserter(workers));
+  }
   bool one_stays = !MostHosts(&MetadataHost::left);
   co_await ForEach(*host_, workers.size(), kAskedAtOnce,
                    [&](size_t index) { return AskUnlessOneStays(workers[index], one_stays); });

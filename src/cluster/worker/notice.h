@@ -47,7 +47,6 @@ class NoticeGiver {
     std::optional<bool> answers;                // No value before it has been given the notice.
 
     [[nodiscard]] bool left() const { return last_word.farewell(); }
-    [[nodiscard]] bool stays() const { return answers == true && !left(); }
   };
 
   Task<> Follow(size_t index);

@@ -54,7 +54,6 @@ class Membership {
     tasks.Spawn(register_.Run());
     tasks.Spawn(KeepBindingOldDrains(*coordinator_));
     tasks.Spawn(Repeat(kDrainsPeriod, &Membership::ReadDrains));
-    tasks.Spawn(Repeat(kDrainsPeriod, &Membership::SurveyMembers));
     tasks.Spawn(Repeat(kForgettingPeriod, &Membership::Forget));
     tasks.Spawn(Repeat(kForgettingPeriod, &Membership::DropEndedMaintenance));
     co_await tasks.Join();
@@ -83,13 +82,17 @@ class Membership {
     }
     co_await roster_->Settled();
     pb::NoticeReply reply;
+    bool waits = false;
     if (notice.is_given() && !notice.workers().empty()) {
       const Result<> known = co_await Try(
           Within(host, kNoticeMetadataPatience, "the metadata", roster_->DrainsKnown()));
       const std::string wait = TakeNotice(notice);
       if (known.ok()) reply.set_waits_for(wait);
-      if (!wait.empty() && !notice.from_your_node()) others_wait_until_ = lapses;
+      waits = !wait.empty() && !notice.from_your_node();
     }
+    // One that falls silent in its wait may only be cut off.
+    waiting_until_[notice.node()] = host.Now() + (waits ? kStayerSilenceMax : 0s);
+    std::erase_if(waiting_until_, [&](const auto& one) { return one.second <= host.Now(); });
     DescribeWorkers(notice, reply);
     std::erase_if(listeners_, [oldest = host.Now() - kStopSpread](const auto& one) {
       return one.second.asked < oldest;
@@ -139,20 +142,17 @@ class Membership {
     reply.set_farewell(true);
     for (const auto& [name, worker] : roster_->ByName()) {
       const bool is_gone = worker->silent_ticks * kReviewInterval >= kStayerSilenceMax;
-      if (!worker->gave_notice && !worker->drains() && !is_gone)
+      if (!worker->gave_notice && !worker->drains() && !is_gone) {
         *reply.add_staying() = worker->peer();
+      } else if (worker->gave_notice || worker->duty == Duty::kServes ||
+                 worker->duty == Duty::kMaintained) {
+        *reply.add_may_return() = worker->peer();
+      }
     }
-    reply.set_all_members_vote(all_members_vote_);
     reply.set_others_listen(!listeners_.empty());
     reply.set_others_know(
         std::ranges::none_of(std::views::values(listeners_), &OtherNode::needs_farewell));
-    reply.set_others_wait(coordinator_->host.Now() < others_wait_until_);
-  }
-
-  Task<> SurveyMembers() {
-    if (coordinator_->host.Now() >= stopping_until_) co_return;
-    const std::vector<MetaMember> members = co_await meta_->Members();
-    all_members_vote_ = std::ranges::all_of(members, &MetaMember::votes);
+    reply.set_others_wait(!waiting_until_.empty());
   }
 
   // Once for all the nodes that ask, since a third of the cluster may.
@@ -214,8 +214,7 @@ class Membership {
   Instant asked_until_ = Instant::min();
   Instant stopping_until_ = Instant::min();  // Its own node's notice lapses like any other.
   std::map<uint64_t, OtherNode> listeners_;
-  Instant others_wait_until_ = Instant::min();
-  bool all_members_vote_ = false;
+  std::map<uint64_t, Instant> waiting_until_;         // Other nodes, for their drains.
   nlohmann::json drains_ = nlohmann::json::object();  // As in the healer's report.
 };
 
