@@ -26,6 +26,7 @@ it has shown that 0.4.0 lacks it, and has picked the commit by reading.
 
 Three tested the code after the second fixes, and found 22 bugs, of which two lost data. The others tried the next fixes. A new rule for ending notices lost data in five ways,
 which two testers found in turn and no release had. Keeping 0.4.0's coordinators out took two attempts. Two recorded runs before those fixes, with 21,938 events, showed no loss and no wrong byte.
+Nor did six after most of them, with 44,336 events and 79 faults.
 
 Testers called these tests less strict than before, and they stay so:
 
@@ -48,6 +49,7 @@ Testers called these tests less strict than before, and they stay so:
 - While workers stalled in turn, a job committed 30 s after its only segment was wiped. The epoch was rebuilt.
 - A load waits only a second for a disk whose last test took over 2 s. A restore cannot wait for machines that no disk which answers has heard of.
 - A reader's rebuild that waits for a slow store may hold up other rebuilds and drains. An old shelf may point a moved cache back at its old path.
+- A load that a restore ends is told that it was removed or idle. A node in maintenance logs `node_drained`, though it has moved nothing.
 - A node that is paused for 30 s may count that as the others' silence.
 - `gather_for_metrics` may cut real rows with `tail="short"`, or with a `collate_fn` that filters.
 - Teams of one name from 0.4.0 share one mark of removal. `team tokens` lists tokens that a new secret has voided.

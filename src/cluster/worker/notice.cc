@@ -211,7 +211,7 @@ Task<bool> NoticeGiver::AnyStays() {
   const auto staying = [](const auto& last) { return last.staying(); };
   std::vector workers = Named(hosts_, staying);
   // A host that answers would tell of their return.
-  if (std::ranges::none_of(hosts_, [](const auto& one) { return one.answers == true; })) {
+  if (std::ranges::none_of(hosts_, [](const MetadataHost& one) { return one.answers == true; })) {
     std::ranges::copy(Named(hosts_, [](const auto& last) { return last.may_return(); }),
                       std::back_inserter(workers));
   }
