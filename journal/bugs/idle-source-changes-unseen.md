@@ -10,5 +10,7 @@
 
 **Left.** A change that keeps the count and every record that the folder took is still not seen. Fingerprints in the folder would end that, but they would change the bytes that a seed gives, and
 a plain `shuffle` would have to hash records that it skips.
+Two sources that differ only in records that a folder lacks give the same folder, so no check of that folder can tell them apart. To refuse every folder that took only part of a source
+with exclusions would refuse the sound chains that the manual allows. So `test_a_takedown_outlasts_a_change_among_the_records_that_a_folder_lacks` is still expected to fail.
 
 **Test.** `test_a_folder_must_have_records_of_a_source_with_exclusions`.
