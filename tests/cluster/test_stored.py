@@ -85,7 +85,11 @@ def test_blocks_from_before_waves_are_shuffled_in_waves(stored, tmp_path):
     assert same
 
 
-@pytest.mark.parametrize("stored", [FOLDER / f"format-{n}.tar.xz" for n in (5, 6)], indirect=True)
+@pytest.mark.parametrize(
+    "stored",
+    [FOLDER / f"{name}.tar.xz" for name in ("format-5", "format-6", "0.5.0")],
+    indirect=True,
+)
 def test_stored_caches_outlive_every_workers_blobs(stored):
     """The coordinators' documents and the sources are all that is left."""
     assert list(stored.folder.glob(f"worker-*/blobs/{stored.names['recoded']}/s-*-*-*-*"))
