@@ -11,3 +11,7 @@
 **Test.** `test_a_reader_waits_for_the_holders_of_an_epoch_that_cannot_be_rebuilt`.
 
 **Cost.** If holders are dead for good but not replaced, a reader fails only when its patience ends. It still names the cause.
+
+**Open.** Another tester (a model) still got the refusal in 6 of 27 runs when the holders were killed and then drained. `NoHolderMayReturn` trusts `live`, which a killed worker stays for 2.5 s.
+The likely fix also requires `Roster::Silence` to be zero, which it is not after an unanswered survey. That comes from reading, and does not explain one refusal 4 s after the kill.
+It was not tried, since no time was left for the many runs that this race needs. `tests/open/test_open_drained_holders.py` fails now and then.

@@ -24,3 +24,4 @@ That stays, since the epoch has the very records and header that were loaded.
 
 **Open.** No load can record a removed cache's new times, so `health` fails until its epochs are removed. To pass unread files would hide real changes, and reading them all is a scrubber's work.
 `tests/open/test_open_removed_cache.py` is expected to fail.
+A later reading of `SourceWatch` found no small fix, and none was tried: the watch would have to learn that all of a file's blocks have matched under its new time.

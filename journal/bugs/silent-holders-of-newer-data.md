@@ -19,3 +19,6 @@ While orphans exist, the healer asks the workers for their stock twice as often.
 
 **What else was weighed.** With fewer silent machines than copies, some live one should show each orphan. But that is false once two of its disks have been replaced, and of a part of an upload.
 At first `health` went by that key too. A tester (a model) showed that it then passed although the restored backup knew none of the data, so it is as before.
+
+**Why retired workers stay in doubt.** To clear each worker that the backup shows as draining is not safe: its drain may have been unfinished, or undone since, and it may then hold newer data.
+Even a record of the drain's end would not rule out a later `undrain`. So no fix was tried.
