@@ -9,3 +9,9 @@
 **Fix.** A folder stands for a dataset whose files lay in it, unless another input has that dataset's files. So does a glob that covers them, which the first fix missed.
 
 **Test.** `test_a_folder_that_is_written_again_keeps_its_takedown`.
+
+**Third fix,** after another independent tester (a model) tried globs. One that was relative stayed as typed, and so covered nothing.
+One with `**` was cut there, so it stood for the first dataset below, which hid a changed source and refused a new one.
+Paths are now resolved as far as they exist, the whole glob is matched, and datasets that another input has are passed over.
+Resolved paths alone missed a glob whose wildcard stands for a link, so the paths as typed count too.
+`test_a_glob_keeps_its_takedown_beside_another_source` and `test_a_glob_with_two_stars_can_be_a_new_source` show it.

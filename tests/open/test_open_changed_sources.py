@@ -31,23 +31,6 @@ def numbered(word, count, first=0):
     return [f"{word} {number}\n".encode() for number in range(first, count)]
 
 
-@open_bug("a glob stays as it was typed, and is cut at two stars")
-@pytest.mark.parametrize("glob", ["data/web/*.txt", "{}/data/**/web-*.txt"])
-def test_a_takedown_outlasts_new_files_under_a_glob(cluster, name, tmp_path, glob):
-    inputs = {f"{name}-w": glob.format(tmp_path), f"{name}-c": "data/code"}
-    for each in "code", "web":
-        old = write_records(tmp_path / f"data/{each}/{each}-a.txt", numbered(each, 100))
-    for dataset, given in inputs.items():
-        cluster.run("dataset", "add", dataset, given, cwd=tmp_path)
-    takedown = write_records(tmp_path / "takedown", [f"{name}-w:3".encode()])
-    after = "--epoch=1", "--after", cluster.shuffle(*inputs, "--seed=1", "--exclude", takedown)
-    write_records(old.rename(old.with_name("web-b.txt")), numbered("web", 101))
-    result = cluster.attempt("shuffle", *inputs.values(), "--seed=1", *after, "-oout", cwd=tmp_path)
-    with the_bug():
-        assert result.returncode != 0
-    assert "other records" in result.stderr
-
-
 @open_bug("a stage is compared only with the names and repeats of the one before it")
 @pytest.mark.parametrize("how", ["mixture", "rest", "team", "weights"])
 def test_a_later_stage_does_not_go_on_in_changed_data(cluster, name, how):

@@ -76,6 +76,33 @@ def test_a_folder_that_is_written_again_keeps_its_takedown(cluster, name, tmp_pa
     assert "other records" in cluster.fail("shuffle", f"{old.parent}/{glob}", *after)
 
 
+@pytest.mark.parametrize("glob", ["data/web/*.txt", "{}/l*/web/*.txt", "{}/data/**/web-*.txt"])
+def test_a_glob_keeps_its_takedown_beside_another_source(cluster, name, tmp_path, glob):
+    inputs = {f"{name}-w": glob.format(tmp_path), f"{name}-c": "data/code"}
+    for each in "code", "web":
+        old = write_records(tmp_path / f"data/{each}/{each}-a.txt", [lines(each, 100).encode()])
+    (tmp_path / "link").symlink_to("data")
+    for dataset, given in inputs.items():
+        cluster.run("dataset", "add", dataset, given, cwd=tmp_path)
+    (tmp_path / "list").write_text(f"{name}-w:3\n")
+    job = cluster.shuffle(*inputs, "--seed=1", "--exclude", tmp_path / "list")
+    shuffle = "shuffle", *inputs.values(), "--seed=1", "--epoch=1", "--after", job, "-o"
+    new = old.rename(old.with_name("web-b.txt"))
+    cluster.run(*shuffle, "same", cwd=tmp_path)
+    new.write_text(lines("web", 101))
+    assert "other records" in cluster.fail(*shuffle, "changed", cwd=tmp_path)
+
+
+def test_a_glob_with_two_stars_can_be_a_new_source(cluster, name, tmp_path):
+    for each in "web", "maths":
+        write_records(tmp_path / f"data/2026/{each}-a.txt", [lines(each, 100).encode()])
+    cluster.run("dataset", "add", name, tmp_path / "data/**/web-*.txt")
+    job = cluster.shuffle(name, "--seed=1", "--repeat=0.5")
+    after = "--seed=1", "--epoch=1", "--after", job, "-o", tmp_path / "out"
+    cluster.run("shuffle", tmp_path / "data/**/maths-*.txt", *after)
+    assert (tmp_path / "out/shard-00000.txt").read_text().count("maths") == 100
+
+
 @pytest.mark.parametrize("is_shared", [True, False])
 def test_locate_gives_lines_that_exclude_that_record(cluster, name, tmp_path, is_shared):
     owner, reader = add_team(cluster, f"{name}-a"), add_team(cluster, f"{name}-b")

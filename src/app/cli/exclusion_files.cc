@@ -16,6 +16,7 @@
 #include "records/files/storage.h"
 #include "records/input/source.h"
 #include "records/order/exclusions.h"
+#include "records/s3/location.h"
 #include "runtime/base/bytes.h"
 
 namespace eshuf {
@@ -135,8 +136,9 @@ std::string AsUtf8(const std::string& file) {
 }
 
 std::string RealPathOf(const std::string& path) {
+  if (IsS3Url(path)) return path;
   std::error_code error;
-  const std::filesystem::path found = std::filesystem::canonical(path, error);
+  const auto found = std::filesystem::weakly_canonical(std::filesystem::path(".") / path, error);
   return error ? path : found.string();
 }
 

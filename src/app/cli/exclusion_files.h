@@ -15,7 +15,7 @@ std::string AsUtf8(const std::string& file);
 // By the sources' names. A path may be a folder or a glob. No list may be among `inputs`.
 NumberSets ReadExclusions(std::span<const std::string> paths, const Inputs& inputs = {});
 
-// Where the links of a local path lead. Any other path stays as it is.
+// Where the links of a local path lead, as far as it exists. Any other path stays as it is.
 std::string RealPathOf(const std::string& path);
 
 // Throws if the input reads as a list. This is for those that directly follow `--exclude FILE`,

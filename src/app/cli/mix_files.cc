@@ -77,18 +77,23 @@ std::optional<uint64_t> FindByName(const Fingerprints& by_name, const std::strin
   return by_name.contains(last) ? std::optional(by_name.at(last)) : std::nullopt;
 }
 
+// Whether the glob matches the path or a folder above it. `**` is any number of folders.
+bool Covers(const std::string& glob, const std::string& path) {
+  const size_t at = (glob + "/").find("/**/");
+  std::string head = glob.substr(0, at);
+  for (; fnmatch(head.c_str(), path.c_str(), FNM_PATHNAME | FNM_LEADING_DIR) == 0; head += "/*") {
+    if (at == std::string::npos || Covers(head + glob.substr(at + 3), path)) return true;
+  }
+  return false;
+}
+
 // By a path that the folder or glob covers.
-std::optional<uint64_t> FindWithin(const Fingerprints& by_path, const std::string& input) {
-  const std::string given = PathOf(input);
+std::optional<uint64_t> FindWithin(const Fingerprints& by_path, const std::string& given) {
   const std::string fixed = given.substr(0, given.find_first_of("*?["));
-  const std::string glob = given.substr(0, given.find("/**"));
   for (auto at = by_path.lower_bound(fixed); at != by_path.end(); ++at) {
     const std::string& path = at->first;
     if (!path.starts_with(fixed)) break;
-    if (path.starts_with(given + "/") ||
-        fnmatch(glob.c_str(), path.c_str(), FNM_PATHNAME | FNM_LEADING_DIR) == 0) {
-      return at->second;
-    }
+    if (path.starts_with(given + "/") || Covers(given, path)) return at->second;
   }
   return std::nullopt;
 }
@@ -116,6 +121,7 @@ void AddInputsAsNames(std::span<const std::string> names, const Inputs& inputs,
   Fingerprints by_name;
   const auto add_files = [&](const std::vector<std::string>& files, uint64_t fingerprint) {
     for (const std::string& file : files) {
+      by_path[file] = fingerprint;  // For a glob whose wildcard stands for a link.
       by_path[RealPathOf(file)] = fingerprint;
       if (HasMoved(file)) by_file_name[LastOf(file)] = fingerprint;
     }
@@ -138,9 +144,11 @@ void AddInputsAsNames(std::span<const std::string> names, const Inputs& inputs,
     if (known == by_path.end() || file.stream()) continue;
     placed.insert(found[names[file.source()]] = known->second);
   }
+  std::erase_if(by_path, [&](const auto& each) { return placed.contains(each.second); });
   Fingerprints named;
   for (const std::string& name : names) {
-    for (const auto known : {FindByName(by_name, name), FindWithin(by_path, name)}) {
+    for (const auto known : {FindByName(by_name, name), FindWithin(by_path, name),
+                             FindWithin(by_path, PathOf(name))}) {
       if (known && !placed.contains(*known)) named[name] = *known;
     }
   }
