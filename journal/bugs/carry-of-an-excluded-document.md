@@ -13,4 +13,5 @@ So only a read of the carry's own tokens is refused.
 
 **Test.** `test_the_carry_of_an_excluded_document_is_refused`.
 
-**Left.** A folder has only the hash of a long list, and cannot tell.
+**Second fix.** A folder has only the hash of a long list, and took that for a no. It now refuses to read a carry whose source has such a list.
+That costs the sound carries of such folders: their sequences must be read from the job, or the carry left out. To store the answer would have changed a folder's bytes.

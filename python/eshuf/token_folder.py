@@ -7,6 +7,7 @@ from itertools import accumulate
 
 import numpy as np
 
+from eshuf.errors import RefusedError
 from eshuf.folder_epoch import FolderEpoch, IndexedShard, Span
 from eshuf.runs import Runs
 from eshuf.token_epoch import TokenEpoch, Tokens
@@ -16,8 +17,11 @@ _MEGATRON_HEADER_BYTES = 34
 
 class TokenFolderEpoch(TokenEpoch, FolderEpoch):
     def _is_in_long_list(self, source: int, record: int) -> bool:
-        """A folder has only the list's hash."""
-        return False
+        raise RefusedError(
+            f"{self._place} has only the hash of its long list of exclusions, so it cannot tell "
+            "whether the carry's document is among them. Read the sequences that hold the carry "
+            "from the epoch's job, or leave the carry out"
+        )
 
     def read_tokens(self, runs: Runs) -> Iterator[Tokens]:
         width = self.dtype.itemsize

@@ -2,7 +2,6 @@
 
 import numpy as np
 import pytest
-from open_bugs import open_bug, the_bug
 
 from eshuf import Client, RefusedError, open_folder
 
@@ -45,7 +44,7 @@ def test_locate_needs_the_carry_and_names_the_documents_of_a_batch(
     assert {FIRST_ID + int(x.split(b":")[1]) for x in lines} == {*batch.inputs.ravel()} - {EOS}
 
 
-HASHED = pytest.param("folder with a long list", marks=open_bug("it has only the list's hash"))
+HASHED = "folder with a long list"
 
 
 @pytest.mark.parametrize("kind", ["short list", "long list", "folder", "resting source", HASHED])
@@ -65,11 +64,16 @@ def test_the_carry_of_an_excluded_document_is_refused(cluster, client, names, st
         return epoch.sequences(LENGTH, carry)
 
     carried = carry[0] - FIRST_ID
-    assert without((carried + 1) % DOCUMENTS)[0].inputs.tolist() == carry[:LENGTH]
     sequences = without(carried)
-    with the_bug():
+    cause = "only the hash" if kind == HASHED else "carry is the rest of a document"
+    if kind == HASHED:
+        with pytest.raises(RefusedError, match=cause):
+            _ = sequences.is_carry_excluded
+        assert carry[0] not in sequences.epoch.sequences(LENGTH).batch(0, 1).inputs
+    else:
+        assert without((carried + 1) % DOCUMENTS)[0].inputs.tolist() == carry[:LENGTH]
         assert sequences.is_carry_excluded
-    with pytest.raises(RefusedError, match="carry is the rest of a document"):
+    with pytest.raises(RefusedError, match=cause):
         sequences.batch(0, 1)
     # A run that has passed it can resume.
     assert carry[0] not in sequences.batch(len(carry) // LENGTH + 1, len(sequences)).inputs
