@@ -167,6 +167,20 @@ TEST(Stopping, AHostStaysForDrainsAlthoughItsCoordinatorRestarts) {
   }
 }
 
+Task<> SignalAHostWhoseCoordinatorIsDown(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 20);
+  cluster.coordinators.front().Halt(false);
+  Nodes nodes(cluster);
+  nodes.StopHost(0, 3s);
+  for (const size_t machine : {0, 1, 2}) nodes.StopMachine(machine, 0s);
+  co_await cluster.client.Sleep(2min);
+  EXPECT_EQ(nodes.running(), 4);
+}
+
+TEST(Stopping, AHostThatCannotLearnOfDrainsStays) {
+  PlaySeeds({.machines = 3, .coordinators = 3}, SignalAHostWhoseCoordinatorIsDown);
+}
+
 // The host does not drain, and the machines are signalled just before it goes.
 Task<> LoseSightOfTheOneThatStays(Duration from, Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 100'000, 20);

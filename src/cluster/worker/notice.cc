@@ -123,11 +123,16 @@ Task<> NoticeGiver::SayFarewell() {
 }
 
 Task<> NoticeGiver::DrainAndStay() {
-  TaskGroup staying(*host_);
-  staying.Spawn(StayForOthers());
-  if (!node_.workers.empty()) co_await Drain();
-  drain_is_over_ = true;
-  co_await staying.Join();
+  while (!drain_is_over_) {
+    TaskGroup staying(*host_);
+    staying.Spawn(StayForOthers());
+    if (!node_.workers.empty()) co_await Drain();
+    drain_is_over_ = true;
+    co_await staying.Join();
+    // If a host's notice lapsed while it stayed, its workers may have taken data again.
+    if (node_.own_coordinator && !node_.workers.empty() && !all_stop_since_)
+      drain_is_over_ = (co_await WhatIsAwaited()).empty();
+  }
   // Nodes that had not yet learnt of the stop would have to wait out this one's silence.
   if (all_stop_since_) co_await host_->Sleep(kNodesHearWithin);
 }
@@ -174,9 +179,10 @@ Task<> NoticeGiver::StayForOthers() {
   Instant needed_until = began;  // A coordinator that restarts must first hear the others again.
   for (;; co_await news_.Wait()) {
     const Instant now = host_->Now();
-    if (word.others_wait()) needed_until = now + kStopSpread;
+    if (word.others_wait()) needed_until = std::max(needed_until, now + kStopSpread);
+    if (own.answers == false && drains_) needed_until = now + kStayerSilenceMax;
     const bool is_needed = now < needed_until && !all_stop_since_;
-    bool is_free = now - answered > kOwnCoordinatorPatience;
+    bool is_free = all_stop_since_ && now - answered > kOwnCoordinatorPatience;
     if (own.answers == true) {
       answered = now;
       const bool more_may_stop = now - began < kStopSpread && (drains_ || word.others_listen());
@@ -229,10 +235,11 @@ Task<bool> NoticeGiver::AnyStays() {
   co_return std::ranges::any_of(Named(hosts_, staying), may_stay);
 }
 
-// One that its coordinator knew only from the register has no address.
+// One that its coordinator knew only from the register has no address. It cannot be asked, so its
+// silence says nothing.
 Task<> NoticeGiver::AskUnlessOneStays(pb::Peer worker, bool& one_stays) {
-  stopped_from_.try_emplace(worker.id(), host_->Now() + kStayerSilenceMax);
   if (one_stays || worker.address().empty()) co_return;
+  stopped_from_.try_emplace(worker.id(), host_->Now() + kStayerSilenceMax);
   const pb::AskWhetherStaying question;
   auto answer = co_await Try(rpc_->Ask<pb::Staying>(worker, question, kNodesHearWithin));
   if (!answer.ok()) co_return;

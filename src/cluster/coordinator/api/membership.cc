@@ -94,7 +94,7 @@ class Membership {
     waiting_until_[notice.node()] = host.Now() + (waits ? kStayerSilenceMax : 0s);
     std::erase_if(waiting_until_, [&](const auto& one) { return one.second <= host.Now(); });
     DescribeWorkers(notice, reply);
-    std::erase_if(listeners_, [oldest = host.Now() - kStopSpread](const auto& one) {
+    std::erase_if(listeners_, [oldest = host.Now() - kStayerSilenceMax](const auto& one) {
       return one.second.asked < oldest;
     });
     if (host.Now() < stopping_until_) AddFarewell(reply);
