@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "cluster/client/load/session.h"
 #include "cluster/client/load/upload.h"
 #include "sim/beds.h"
 #include "sim/departures.h"
@@ -91,6 +92,32 @@ TEST(LoadCopies, APipeGivesBackTheCopiesThatItMadeForAbsentHolders) {
     const Script script = std::bind_front(SendAllFirstHoldersAway, restart);
     EXPECT_EQ(Play(1, {.machines = 6}, script).violation, "");
   }
+}
+
+// A permit that reaches its worker late could undo the revocation by another load's receipt.
+Task<> DeleteByAPermit(bool is_late, Cluster& cluster, ApiClient& api) {
+  pb::UploadRequest upload;
+  upload.set_dataset("data");
+  upload.set_parts(1);
+  UploadSession session(api, upload);
+  co_await session.Renew();
+  pb::TrimRequest request;
+  request.set_worker(session.grant().workers(0).address().peer().id());
+  request.set_permit((co_await session.Trim(request)).permit());  // This opens the connection.
+  if (is_late) {
+    for (Server* worker : cluster.Workers()) ++worker->process.pauses;
+    request.set_permit((co_await session.Trim(request)).permit());
+    for (Server* worker : cluster.Workers()) --worker->process.pauses;
+  }
+  co_await cluster.client.Sleep(2s);
+  request.add_names("block-0-0-0");
+  const auto deleted = co_await Try(session.Trim(request));
+  EXPECT_EQ(deleted.ok(), !is_late) << (deleted.ok() ? "" : deleted.error().what());
+}
+
+TEST(LoadCopies, APermitThatCameLateDeletesNothing) {
+  for (const bool is_late : {false, true})
+    EXPECT_EQ(Play(1, {.machines = 3}, std::bind_front(DeleteByAPermit, is_late)).violation, "");
 }
 
 // The dataset still lacks a part, so no join counts its copies.
