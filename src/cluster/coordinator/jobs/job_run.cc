@@ -248,7 +248,6 @@ class JobDriver {
         co_await SaveEpoch(*coordinator_, JobId(job_.id()), *epoch, judged_.copies);
     if (fleet.roster.generation() == met.generation) co_return document;
     co_await JudgeCopies({}, epoch->size());
-    if (judged_.copies == 1) co_return document;
     BlobList blobs(epoch);
     blobs.Append(BlobList(document));
     if (judged_.copies <= met.copies &&
