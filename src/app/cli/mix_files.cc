@@ -248,6 +248,7 @@ void ReadMixFiles(const MixFiles& files, LocalShuffleOptions& options) {
   const auto excluded = files.exclude.empty() ? nullptr : std::make_shared<NumberSets>();
   const auto earlier =
       files.after ? std::make_shared<EarlierEpoch>(ParseAfter(*files.after)) : nullptr;
+  if (earlier) earlier->may_be_disguised = NamesJob(earlier->job) && !files.new_sources;
   mix.exclude = excluded;
   mix.after = earlier;
   // A list may be a pipe, so it is read only once the command will not be begun again.

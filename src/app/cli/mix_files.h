@@ -15,6 +15,7 @@ namespace eshuf {
 struct MixFiles {
   std::vector<std::string> exclude;
   std::optional<std::string> after;
+  bool new_sources = false;  // Only for `shuffle`.
   std::string recipe;
   std::vector<std::string> inputs_after_lists;
 };

@@ -155,6 +155,29 @@ void RefuseChangedSources(const EarlierEpoch& earlier, const pb::Mixture& mix) {
   }
 }
 
+// No rule of paths can tell a new source from a changed or divided copy of one that is missing.
+void RefuseInPlaceOfExclusions(const EarlierEpoch& earlier, const pb::Mixture& mix) {
+  std::list<Source> missing = LeftBy(earlier);
+  std::string unknown;
+  for (const Source& source : mix.sources()) {
+    if (std::ranges::count(missing, source.fingerprint(), &Source::fingerprint) == 0)
+      unknown = source.name();
+  }
+  missing.remove_if([&](const Source& source) {
+    return !source.has_excluded() ||
+           std::ranges::count(mix.sources(), source.fingerprint(), &Source::fingerprint) > 0;
+  });
+  if (unknown.empty() || missing.empty()) return;
+  const Source& lost = missing.front();
+  throw Error(ErrorKind::kInvalid,
+              "the run of {} has excluded records of {}, which has {} records. No input has just "
+              "those, so they would come back if {} is that source with other records, or a part "
+              "of it. Name that source unchanged and as one input, such as a folder or a quoted "
+              "glob. If the inputs that the run does not know are new, add --new-sources",
+              earlier.job, lost.name().empty() ? "an earlier source" : lost.name(), lost.records(),
+              unknown);
+}
+
 }  // namespace
 
 EarlierEpoch ParseAfter(std::string_view text) {
@@ -193,6 +216,7 @@ void CheckCanFollow(const EarlierEpoch& earlier, std::string_view seed, uint64_t
 void GoOnAfter(const EarlierEpoch& earlier, bool takes_rest, pb::Mixture& mix) {
   KeepHoldout(earlier, mix);
   RefuseChangedSources(earlier, mix);
+  if (earlier.may_be_disguised) RefuseInPlaceOfExclusions(earlier, mix);
   RememberNames(earlier.recipe.mix, mix);
   std::list<Source> left = LeftBy(earlier);
   for (Source& source : *mix.mutable_sources()) {

@@ -19,6 +19,8 @@ struct EarlierEpoch {
   NumberSets long_lists{};
   uint64_t records = 0;      // These two matter only with a position.
   uint64_t last_number = 0;  // Of the record before it.
+  // Its sources were datasets and are now paths, and the user has not said that the rest are new.
+  bool may_be_disguised = false;
 };
 
 // Reads JOB or JOB:POSITION, and leaves the rest to be looked up. Throws kInvalid, as do the

@@ -1,0 +1,21 @@
+# A copy of a dataset passed for a new source, and its excluded records came back
+
+**Found by** an independent tester (a model), in five forms, after three fixes of [the same kind](rewritten-folder-is-a-new-source.md).
+
+**How it showed.** `shuffle --after JOB` exited with 0, and gave a record that the job had excluded. The input was an unchanged copy that a shell's glob had divided into its files.
+Or it had changed, and lay behind a working folder whose link was turned, below a folder with `[` in its name, behind a link to links, or in new files.
+
+**Cause.** A job knows datasets, and `shuffle` knows paths. The command guessed from paths and names which dataset an input had been, and took it for new if no guess fitted.
+
+**Fix.** Where exclusions are at stake, nothing rests on the guesses. If no input has just the records of a dataset with exclusions, any input that the run does not know is refused.
+
+**Why a flag.** A run may really swap such a dataset for other data, and the old files may have been deleted because of the takedown. Only the user can tell, so there is `--new-sources`.
+
+**What failed.** Each earlier fix added a guess, and the next tester found paths that it missed. The guesses stay for datasets that are only partly used, and to name the source in the error.
+
+**What else was weighed.** To refuse for partly used datasets too would hit every run that swaps one source of a weighted mixture. So a changed or divided copy of such a dataset
+still starts from its beginning if its path gives no hint.
+
+**Tests.** `tests/order/test_takedown_copies.py`. Two older tests now give the flag where they swap a source.
+
+**Cost.** Such a swap needs the flag.

@@ -1,0 +1,52 @@
+"""`shuffle --after JOB` with inputs whose paths do not show which dataset they were."""
+
+import pytest
+
+from eshuf import open_folder
+from harness import write_records
+
+
+def write_parts(folder, word, first=0):
+    return [
+        write_records(folder / f"{word}-{part}.txt", [f"{word} {x}\n".encode() for x in numbers])
+        for part, numbers in enumerate([range(first, 50), range(50, 100)])
+    ]
+
+
+@pytest.fixture(params=["last", "resting"])
+def after(request, cluster, name, tmp_path):
+    """Flags that go on after a run which has excluded a record of `web`."""
+    for each in "web", "code":
+        write_parts(tmp_path / each, each)
+        cluster.run("dataset", "add", f"{name}-{each}", tmp_path / each)
+    (tmp_path / "list").write_text(f"{name}-web:3\n")
+    job = cluster.shuffle(f"{name}-web", f"{name}-code", "--seed=1", "--exclude", tmp_path / "list")
+    if request.param == "resting":
+        job = cluster.shuffle(f"{name}-code", "--seed=1", "--epoch=1", "--after", job)
+    return "--seed=1", "--epoch=2", "--after", job, "-o", tmp_path / "out"
+
+
+@pytest.mark.parametrize("how", ["divided", "changed"])
+def test_a_copy_elsewhere_brings_no_excluded_record_back(cluster, tmp_path, after, how):
+    parts = write_parts(tmp_path / "scratch", "web", first=int(how == "changed"))
+    inputs = parts if how == "divided" else [tmp_path / "scratch"]
+    said = cluster.fail("shuffle", tmp_path / "code", *inputs, *after)
+    assert "has excluded records of" in said
+    assert str(inputs[-1]) in said
+
+
+@pytest.mark.parametrize("inputs", [["code"], ["scratch", "maths"]], ids=["left out", "beside new"])
+def test_a_source_with_exclusions_can_rest_or_move(cluster, tmp_path, after, inputs):
+    write_parts(tmp_path / "scratch", "web")
+    write_parts(tmp_path / "maths", "maths")
+    cluster.run("shuffle", *inputs, *after, cwd=tmp_path)
+    records = [*open_folder(tmp_path / "out")]
+    assert len(records) == (100 if inputs == ["code"] else 199)
+    assert b"web 3\n" not in records
+
+
+def test_a_source_can_be_called_new(cluster, tmp_path, after):
+    write_parts(tmp_path / "maths", "maths")
+    assert "--new-sources" in cluster.fail("shuffle", tmp_path / "maths", *after)
+    cluster.run("shuffle", tmp_path / "maths", *after, "--new-sources")
+    assert len([*open_folder(tmp_path / "out")]) == 100
