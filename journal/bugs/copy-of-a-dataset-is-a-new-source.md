@@ -7,15 +7,15 @@ Or it had changed, and lay behind a working folder whose link was turned, below 
 
 **Cause.** A job knows datasets, and `shuffle` knows paths. The command guessed from paths and names which dataset an input had been, and took it for new if no guess fitted.
 
-**Fix.** Where exclusions are at stake, nothing rests on the guesses. If no input has just the records of a dataset with exclusions, any input that the run does not know is refused.
+**Fix.** Nothing rests on the guesses now. If no input has just the records of a dataset that is partly used or has exclusions, any input that the run does not know is refused.
 
 **Why a flag.** A run may really swap such a dataset for other data, and the old files may have been deleted because of the takedown. Only the user can tell, so there is `--new-sources`.
 
-**What failed.** Each earlier fix added a guess, and the next tester found paths that it missed. The guesses stay for datasets that are only partly used, and to name the source in the error.
+**What failed.** Each earlier fix added a guess, and the next tester found paths that it missed. The guesses stay, since they still catch a changed source beside the flag.
 
-**What else was weighed.** To refuse for partly used datasets too would hit every run that swaps one source of a weighted mixture. So a changed or divided copy of such a dataset
-still starts from its beginning if its path gives no hint.
+**What else was weighed.** The first form refused only for exclusions, to spare runs that swap one source of a weighted mixture. But a divided copy then repeated the used records,
+and a folder has the wider rule already.
 
-**Tests.** `tests/order/test_takedown_copies.py`. Two older tests now give the flag where they swap a source.
+**Tests.** `tests/order/test_takedown_copies.py`. Older tests now give the flag where they swap a source.
 
 **Cost.** Such a swap needs the flag.

@@ -31,7 +31,7 @@ def test_a_copy_elsewhere_brings_no_excluded_record_back(cluster, tmp_path, afte
     parts = write_parts(tmp_path / "scratch", "web", first=int(how == "changed"))
     inputs = parts if how == "divided" else [tmp_path / "scratch"]
     said = cluster.fail("shuffle", tmp_path / "code", *inputs, *after)
-    assert "has excluded records of" in said
+    assert "has used or excluded some of" in said
     assert str(inputs[-1]) in said
 
 
@@ -50,3 +50,12 @@ def test_a_source_can_be_called_new(cluster, tmp_path, after):
     assert "--new-sources" in cluster.fail("shuffle", tmp_path / "maths", *after)
     cluster.run("shuffle", tmp_path / "maths", *after, "--new-sources")
     assert len([*open_folder(tmp_path / "out")]) == 100
+
+
+def test_a_divided_copy_repeats_no_used_record(cluster, name, tmp_path):
+    write_parts(tmp_path / "web", "web")
+    cluster.run("dataset", "add", name, tmp_path / "web")
+    job = cluster.shuffle(name, "--seed=1", "--repeat=0.5")
+    parts = write_parts(tmp_path / "scratch", "web")
+    flags = "--seed=1", "--epoch=1", "--after", job, "-o", tmp_path / "out"
+    assert "has used or excluded some of" in cluster.fail("shuffle", *parts, *flags)

@@ -99,7 +99,7 @@ def test_a_glob_with_two_stars_can_be_a_new_source(cluster, name, tmp_path):
     cluster.run("dataset", "add", name, tmp_path / "data/**/web-*.txt")
     job = cluster.shuffle(name, "--seed=1", "--repeat=0.5")
     after = "--seed=1", "--epoch=1", "--after", job, "-o", tmp_path / "out"
-    cluster.run("shuffle", tmp_path / "data/**/maths-*.txt", *after)
+    cluster.run("shuffle", tmp_path / "data/**/maths-*.txt", *after, "--new-sources")
     assert (tmp_path / "out/shard-00000.txt").read_text().count("maths") == 100
 
 

@@ -118,6 +118,8 @@ Names NamesOf(const pb::Mixture& mix) {
   return names;
 }
 
+bool HasHistory(const Source& source) { return OmitsAny(source) || source.start() % kBillion != 0; }
+
 // Starts and exclusions count records by their places, so they mean nothing in a changed source.
 void RefuseChangedSources(const EarlierEpoch& earlier, const pb::Mixture& mix) {
   const pb::Mixture& before = earlier.recipe.mix;
@@ -132,8 +134,7 @@ void RefuseChangedSources(const EarlierEpoch& earlier, const pb::Mixture& mix) {
   for (const Source& source : mix.sources()) named.insert(source.fingerprint());
   // Folders, and jobs of 0.4.0, do not name their resting sources.
   const auto nameless = std::ranges::find_if(before.resting(), [&](const Source& source) {
-    const bool has_history = OmitsAny(source) || source.start() % kBillion != 0;
-    return has_history && !named.contains(source.fingerprint());
+    return HasHistory(source) && !named.contains(source.fingerprint());
   });
   for (const Source& source : mix.sources()) {
     if (known.contains(source.fingerprint())) continue;
@@ -156,7 +157,7 @@ void RefuseChangedSources(const EarlierEpoch& earlier, const pb::Mixture& mix) {
 }
 
 // No rule of paths can tell a new source from a changed or divided copy of one that is missing.
-void RefuseInPlaceOfExclusions(const EarlierEpoch& earlier, const pb::Mixture& mix) {
+void RefuseDisguisedSources(const EarlierEpoch& earlier, const pb::Mixture& mix) {
   std::list<Source> missing = LeftBy(earlier);
   std::string unknown;
   for (const Source& source : mix.sources()) {
@@ -164,18 +165,19 @@ void RefuseInPlaceOfExclusions(const EarlierEpoch& earlier, const pb::Mixture& m
       unknown = source.name();
   }
   missing.remove_if([&](const Source& source) {
-    return !source.has_excluded() ||
+    return !HasHistory(source) ||
            std::ranges::count(mix.sources(), source.fingerprint(), &Source::fingerprint) > 0;
   });
   if (unknown.empty() || missing.empty()) return;
   const Source& lost = missing.front();
-  throw Error(ErrorKind::kInvalid,
-              "the run of {} has excluded records of {}, which has {} records. No input has just "
-              "those, so they would come back if {} is that source with other records, or a part "
-              "of it. Name that source unchanged and as one input, such as a folder or a quoted "
-              "glob. If the inputs that the run does not know are new, add --new-sources",
-              earlier.job, lost.name().empty() ? "an earlier source" : lost.name(), lost.records(),
-              unknown);
+  throw Error(
+      ErrorKind::kInvalid,
+      "the run of {} has used or excluded some of {}, which has {} records. No input has just "
+      "those, so some would come again if {} is that source with other records, or a part "
+      "of it. Name that source unchanged and as one input, such as a folder or a quoted "
+      "glob. If the inputs that the run does not know are new, add --new-sources",
+      earlier.job, lost.name().empty() ? "an earlier source" : lost.name(), lost.records(),
+      unknown);
 }
 
 }  // namespace
@@ -216,7 +218,7 @@ void CheckCanFollow(const EarlierEpoch& earlier, std::string_view seed, uint64_t
 void GoOnAfter(const EarlierEpoch& earlier, bool takes_rest, pb::Mixture& mix) {
   KeepHoldout(earlier, mix);
   RefuseChangedSources(earlier, mix);
-  if (earlier.may_be_disguised) RefuseInPlaceOfExclusions(earlier, mix);
+  if (earlier.may_be_disguised) RefuseDisguisedSources(earlier, mix);
   RememberNames(earlier.recipe.mix, mix);
   std::list<Source> left = LeftBy(earlier);
   for (Source& source : *mix.mutable_sources()) {
