@@ -24,6 +24,10 @@ _CAME_BACK = (
     "say how far it was: begin this resume by hand. From then on, call set_epoch with a rising "
     "number before each pass, and begin at bookmark.pass_number"
 )
+_COUNTS_PASSES = (
+    "if this run counts folders, begin with epoch {}: bookmark.epoch is {} for a run that counts "
+    "its passes"
+)
 _OTHER_EPOCH = (
     "the Bookmark has loaded a state that is not of this loader's epoch: begin at bookmark.epoch, "
     "have it follow that epoch's loader, and give set_epoch the same numbers in every run"
@@ -54,6 +58,7 @@ class Bookmark:
         self._has_fallen = False  # A pass had a lower number than an earlier one.
         self._needs_number = False  # The loader's epoch has had numbered passes.
         self._loops = 0  # Those of the loader when it was given that.
+        self._has_trained = False  # A loop had begun before that, and since any load.
         self._left = weakref.WeakKeyDictionary[Position, object]()  # Where earlier loaders were.
 
     @property
@@ -118,6 +123,7 @@ class Bookmark:
                 self._made[_key(place)] = [] if own is None else [self._first_pass(place), own]
         self._end_doubt()
         if last is not None:
+            self._has_trained |= last._position.loops != self._loops
             self._left[last._position] = _progress(last._position)
         self._left.pop(position, None)
         loader.dataset._followed = True
@@ -152,6 +158,7 @@ class Bookmark:
         self._saved = saved = json.loads(state["bookmark"])
         self._made = dict(saved.get("made", {}))
         self._has_fallen, self._needs_number = saved.get("has_fallen", False), False
+        self._has_trained = False
         self._end_doubt()
         if self._loader is not None:
             position = self._loader._position
@@ -177,6 +184,8 @@ class Bookmark:
         except ValueError as error:
             if "pass" in saved:
                 error.add_note(LACKS_EPOCH)
+            elif (number := Place.read(saved).epoch) not in (None, saved["epoch"]):
+                error.add_note(_COUNTS_PASSES.format(number, saved["epoch"]))
             raise
 
     def _give(self, saved: dict[str, Any], loader: "EpochLoader") -> None:
@@ -208,6 +217,8 @@ class Bookmark:
         self._note_fall(self._loader._position, self._last_pass())
         is_unused = own is None and self._loader._position.loops == self._loops
         count = self._last_pass() if is_unused else own
+        if is_unused and not (self._has_trained or place.consumed):
+            count = 0  # Its first pass may yet get any number.
         if count is not None and not (self._is_in_series or self._has_fallen):
             number = min(number, count)
         if own is not None and not self._is_in_series:

@@ -110,17 +110,3 @@ def test_phases_remove_their_epochs_from_before_a_takedown(cluster, name):
     assert {1, 2} <= {*left}
     with the_bug():
         assert sorted(left) == [1, 2]
-
-
-@open_bug("it makes the calls of a run over folders that was begun by hand at a later one")
-def test_a_save_before_the_first_set_epoch_skips_no_pass(eshuf, tmp_path):
-    pytest.importorskip("torch")
-    from eshuf.torch import Bookmark, EpochDataset, EpochLoader
-
-    eshuf.run("shuffle", "-", "-o", tmp_path / "3", "--seed=1", "--epoch=3", input=b"a\nb\n")
-    first, resumed = Bookmark(), Bookmark()
-    begin = first.epoch
-    first.follow(EpochLoader(EpochDataset(open_folder(tmp_path / "3"), 1, tail="drop")))
-    resumed.load_state_dict(first.state_dict())
-    with the_bug():
-        assert resumed.epoch == begin

@@ -232,6 +232,31 @@ def test_a_save_before_a_new_loader_has_its_number_repeats_nothing(
         list(loader)
 
 
+@pytest.mark.parametrize("plan", PLANS)
+def test_a_save_before_the_first_set_epoch_skips_no_pass(folders, epochs, plan):
+    (bookmark := Bookmark()).follow(loader_of(epochs[PLANS[plan](0)[0][0]]))
+    steps = bookmarked_steps(folders, plan, bookmark.state_dict())
+    assert [x for x, _ in steps] == [x for x, _ in bookmarked_steps(folders, plan)]
+    check_every_resume(folders, plan, steps)
+
+
+def test_a_run_that_began_at_a_later_folder_is_not_sent_back(epochs):
+    (bookmark := Bookmark()).follow(loader_of(epochs[1]))
+    resumed = loaded(bookmark.state_dict())
+    with pytest.raises(ValueError, match="begin with epoch 1"):
+        resumed.follow(loader_of(epochs[resumed.epoch]))
+    assert len([*resumed.follow(loader_of(epochs[1]))]) == 3
+    for folder in 1, 2:
+        resumed.follow(loader_of(epochs[folder]))
+        assert loaded(resumed.state_dict()).epoch == folder
+
+
+def test_a_bookmark_names_the_folder_of_a_state_that_its_first_loader_had(epochs):
+    (loader := loader_of(epochs[1])).load_state_dict(loader.dataset.batches.state(SIZE))
+    (bookmark := Bookmark()).follow(loader)
+    assert loaded(bookmark.state_dict()).epoch == 1
+
+
 def test_a_new_pass_over_an_earlier_folder_is_refused_before_the_saved_one(folders, epochs):
     bookmark = loaded(bookmarked_steps(folders, "in turn")[3][1])
     (loader := bookmark.follow(loader_of(epochs[0]))).set_epoch(2)
