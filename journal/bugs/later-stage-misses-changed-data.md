@@ -1,12 +1,17 @@
-# A later stage can still go on in a changed dataset
+# A later stage went on in a changed dataset
 
-**Found by** an independent tester (a model). It is open.
+**Found by** an independent tester (a model).
 
-**How it shows.** A stage takes a quarter of a dataset, which is then loaded again with one more record. A later stage has the match, and repeats records without an error.
-That needs a first stage with `mixture` or weights, a stage between without the dataset, or its name with the team in front.
+**How it showed.** A stage took a quarter of a dataset, which was then loaded again with one more record. A later stage had the match, and repeated records without an error.
+That needed a first stage with `mixture` or weights, a stage between without the dataset, or its name with the team in front.
 
-**Cause.** `digests_in_mid_pass` compares only the exact names and repeats of the last match.
+**Cause.** A stage was compared only with the exact names and repeats of the last match.
 
-**Why it stays.** It was found just before a release, and no fix was tried. The match would have to hand on which datasets are in mid-pass, which adds to what checkpoints store.
+**Fix.** A match has `partly_used`: the digests of all datasets that the run has taken with a repeat that is not whole. Every stage hands it on. A stage that takes part of such a dataset needs the same records.
 
-**Test.** `test_a_later_stage_does_not_go_on_in_changed_data`, which is expected to fail.
+**Wrong guess.** [The earlier fix](match-lacks-a-counted-dataset.md) held that nothing continues under another repeat. But weights give another repeat just because the data has changed,
+and after the mixtures 0.1 and 0.3, the repeat 0.2 goes on exactly in epoch 2. So repeats are no longer compared.
+
+**Test.** `test_a_stage_does_not_go_on_in_changed_data` and the two after it.
+
+**Cost.** A match grows by 20 bytes for each partly used dataset. New data under such a dataset's name is refused even if the stage would have overlapped with the earlier ones anyway, unless it is taken whole.

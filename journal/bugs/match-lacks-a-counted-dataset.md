@@ -9,7 +9,7 @@
 **Fix.** A match has two kinds of digests. Those of the datasets that its epochs depend on always bind. It also *notes* those of every other dataset that the run has seen: an earlier stage's,
 a later epoch's, or a plain run's. A noted one binds just if the request leaves out its records by their places, through an exclusion or a holdout, or if a `mixture` goes on
 after an epoch that had it. A third tester found that last case: a run that changed from weights to `mixture` repeated records of a changed dataset.
-A fourth found the same for a stage that adds a dataset and keeps the repeat 0.5. With another repeat nothing continues, so such a stage may still take new data.
+A fourth found the same for a stage that adds a dataset and keeps the repeat 0.5. That check was [too narrow](later-stage-misses-changed-data.md).
 
 **What failed.** The first fix had one kind. So it forgot a dataset over a stage that lacked it, had none for a later epoch's holdout, and refused a later epoch's dataset that had been cleaned of its
 takedown. Another independent tester (a model) found all three.

@@ -13,8 +13,9 @@ Fields: TypeAlias = dict[str, Any]
 # A hash of the `request`, one of its `run` that leaves out exclusions, its datasets' `digests` by
 # their names, and the `fields` that replace its patterns and amounts. With `mixture`, it has the
 # names for each of the `patterns` in place of those fields. From `epochs`, it also has the `noted`
-# digests of datasets that it does not depend on yet, hashes of what is `excluded` by the datasets'
-# digests, and such hashes of `earlier` lists, each with its last epoch. It is plain JSON.
+# digests of datasets that it does not depend on yet, the digests of those that the run has
+# `partly_used`, hashes of what is `excluded` by the datasets' digests, and such hashes of `earlier`
+# lists, each with its last epoch. It is plain JSON.
 Match: TypeAlias = dict[str, Any]
 
 AMOUNTS = {"weights", "size", "records", "max_repeat"}  # These come down to repeats.
@@ -33,6 +34,13 @@ def is_pattern(name: str) -> bool:
 def digests_in(preview: Fields) -> dict[str, str]:
     """By the datasets' names. Only the answer to a dry run has any."""
     return dict(zip(preview["datasets"], preview.get("dataset_digests", ()), strict=False))
+
+
+def partly_taken(preview: Fields) -> dict[str, str]:
+    """The digests of the datasets whose repeats are not whole, by their names."""
+    sources = zip(preview["datasets"], preview["sources"], strict=True)
+    names = {name for name, source in sources if source["repeat"] % 1}
+    return {name: digest for name, digest in digests_in(preview).items() if name in names}
 
 
 def spellings(name: str, preview: Fields) -> set[str]:
@@ -74,6 +82,7 @@ def find_match(fields: Fields, post: Callable[[Fields], Fields]) -> Match:
     if takes_rest or fields.get("recipe"):
         del found["repeat"]
     match = keys_of(fields) | {"fields": found, "digests": digests_in(preview)}
+    match["partly_used"] = sorted(partly_taken(preview).values())
     if not has_pattern(fields):
         match["patterns"] = {}
     return dict(agreed(match["request"], match))
@@ -82,16 +91,6 @@ def find_match(fields: Fields, post: Callable[[Fields], Fields]) -> Match:
 def plain_match(fields: Fields) -> Match:
     """Of a request that takes each of its named datasets whole, whatever their records."""
     return keys_of(fields) | {"fields": {}, "digests": {}, "patterns": {}}
-
-
-def digests_in_mid_pass(match: Match, fields: Fields) -> dict[str, str]:
-    """Of the datasets in which a pinned request goes on after the match's epochs: those that keep
-    a repeat which is not whole."""
-    before, now = (
-        set(zip(each.get("datasets", ()), each.get("repeat") or (), strict=False))
-        for each in (match.get("fields", {}), fields)
-    )
-    return {name: match["digests"][name] for name, repeat in before & now if repeat % 1}
 
 
 def keys_of(fields: Fields) -> Match:

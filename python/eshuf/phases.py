@@ -14,6 +14,7 @@ from eshuf.match import (
     agreed,
     digests_in,
     is_pattern,
+    partly_taken,
     request_key,
     require_own,
     require_same_records,
@@ -85,6 +86,9 @@ class PhasedSeries(Series):
         if match:
             self.pin(match)
 
+    def _check_continued(self) -> None:
+        """The mixtures say what it goes on in, so `_plan_next` checks that."""
+
     def pin(self, match: Match) -> None:
         require_own(match, {"request": self._key})
         self._given, self._plans = match["patterns"], []
@@ -151,10 +155,12 @@ class PhasedSeries(Series):
             fields["consumed"].append(f"{start:f}")
             source["start"] = float(start)
             ends[digest] = max(start + Decimal(str(source["repeat"])), ends.get(digest, start))
+        partly_used = {*last.match.get("partly_used", ()), *partly_taken(preview).values()}
         match = {
             "request": self._key,
             "patterns": last.match["patterns"] | matches,
             "digests": last.match["digests"] | digests_in(preview),
+            "partly_used": sorted(partly_used),
         }
         return _Plan(fields, preview, match, ends)
 

@@ -12,11 +12,11 @@ from eshuf.match import (
     Match,
     are_of_one_run,
     digests_in,
-    digests_in_mid_pass,
     find_match,
     has_pattern,
     is_of_names,
     keys_of,
+    partly_taken,
     pinned,
     plain_match,
     require_same_records,
@@ -59,18 +59,28 @@ class Series:
         self._ids: dict[str, str] = {}
         self._digests: dict[str, str] = {}  # Of the datasets that must stay as they are.
         self._noted: dict[str, str] = {}  # Of those that the run has seen before this process.
+        self._partly_used: set[str] = set()  # Digests, from every match that it was given.
         self._resumed: Match = {}
         self._first: int | None = None  # The epoch that this process began with.
         self._jobs: dict[str, int] = {}  # With their epochs' numbers.
         self._knows_earlier_jobs = False
         # A bookmark also gives its match to a run's next stage, which has other amounts.
         if match and is_of_names(match) and not self._fits(match):
-            self._recall({"noted": match.get("noted", {}) | match["digests"]})
+            noted = match.get("noted", {}) | match["digests"]
+            self._recall({"noted": noted, "partly_used": match.get("partly_used", ())})
             self._begin(None)
-            if continued := digests_in_mid_pass(match, self._fields):
-                require_same_records(continued, self._preview(0))
+            self._check_continued()
         else:
             self._begin(match)
+
+    def _check_continued(self) -> None:
+        """A stage that takes part of a partly used dataset may go on where the run ended. Repeats
+        cannot show that it does not, since those that come from weights change with the data."""
+        used = {name: digest for name, digest in self._noted.items() if digest in self._partly_used}
+        if used:
+            preview = self._preview(0)
+            names = set().union(*(spellings(name, preview) for name in partly_taken(preview)))
+            require_same_records({name: used[name] for name in names & used.keys()}, preview)
 
     def _fits(self, match: Match) -> bool:
         return are_of_one_run(match, keys_of(self._request))
@@ -81,6 +91,7 @@ class Series:
     def _recall(self, match: Match) -> None:
         """A noted dataset may have changed, unless its records are left out by their places."""
         self._resumed, self._noted = match, match.get("noted", {})
+        self._partly_used.update(match.get("partly_used", ()))
         listed = {_without_team(name) for name, numbers in self._excluded.items() if numbers}
         self._digests = {
             name: digest
@@ -118,6 +129,7 @@ class Series:
             "noted": {
                 name: digest for name, digest in known if name not in match.get("digests", {})
             },
+            "partly_used": sorted(self._partly_used.union(match.get("partly_used", ()))),
             "excluded": omitted,
             "earlier": self._earlier(omitted),
         }, is_new

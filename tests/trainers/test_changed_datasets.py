@@ -101,6 +101,46 @@ def test_a_stage_may_take_new_data_unless_it_goes_on_in_a_pass(epochs, web, code
     assert_refused(epochs([web, code], [1], repeat=[0.5, 1], match=match))
 
 
+QUARTER, GOES_ON = {"repeat": [0.25]}, {"repeat": [0.25, 1]}
+STAGES = {
+    "mixture": ({"mixture": [QUARTER]}, GOES_ON),
+    "weights": ({"weights": [1], "records": 25}, {"weights": [1, 4], "records": 125}),
+    "another repeat": ({"repeat": [0.2]}, GOES_ON),
+}
+
+
+@pytest.mark.parametrize("between", [None, {}, {"repeat": [2]}, {"mixture": [{}] * 3}], ids=str)
+@pytest.mark.parametrize("team", ["", "admin/"])
+@pytest.mark.parametrize("how", STAGES)
+def test_a_stage_does_not_go_on_in_changed_data(epochs, web, code, reload_web, how, team, between):
+    before, then = STAGES[how]
+    used, match = {*next(epochs(web, [0], **before))}, match_of(epochs(web, [0], **before))
+    numbers = [1] if between is None else [1, 2, 3]  # The second is a resume.
+    for number in numbers[:-1]:
+        match = match_of(epochs(code, [number], match=match, **between))
+    later = [team + web, code], numbers[-1:]
+    assert not used & {*next(epochs(*later, match=match, **then))}
+    reload_web()
+    assert_refused(epochs(*later, match=match, **then))
+
+
+def test_a_stage_knows_what_any_earlier_mixture_took_part_of(epochs, web, code, reload_web):
+    match = match_of(epochs(web, [1], mixture=[QUARTER, {"datasets": [code]}]))
+    reload_web()
+    assert_refused(epochs([web, code], [2], match=match, **GOES_ON))
+
+
+@pytest.mark.parametrize("was_partly_used", [False, True])
+def test_a_stage_may_take_part_of_new_data_after_whole_passes(
+    epochs, web, code, reload_web, was_partly_used
+):
+    match = match_of(epochs([web, code], [0], repeat=[0.5 if was_partly_used else 2, 0.5]))
+    reload_web()
+    if was_partly_used:
+        match = match_of(epochs(web, [1], match=match))
+    assert 0 < len(next(epochs([web, code], [2], match=match, repeat=[0.5, 0.5]))) < 200
+
+
 @pytest.mark.parametrize("before", [{"repeat": [0.5]}, {"mixture": [{"repeat": [0.5]}]}], ids=str)
 def test_a_mixture_does_not_go_on_in_a_changed_dataset(epochs, web, code, reload_web, before):
     match = match_of(epochs(web, [0], **before))
