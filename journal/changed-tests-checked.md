@@ -128,3 +128,14 @@ mixed if a second input lies beside it, because the folder's own name then count
 
 The test of exports on a bare mount point asserts again that no manifest appears. A folder named `test` beside another input hid the splits within
 it, so each input is now also judged alone.
+
+## The carry of a folder with a long list, in 9d114ab
+
+A developer (a model) who did not write the change read it. The case `folder with a long list` of `test_the_carry_of_an_excluded_document_is_refused` was an expected failure, and now requires an error.
+
+- For the excluded carry it is as strict as before. The read must be refused, and a run that has passed the carry must resume. `is_carry_excluded` must raise where it had to be true, which a hash cannot give.
+- It lost one check: the old case read a carry that was not excluded from such a folder, and the new one did not try. The fix refuses that read on purpose, so the check cannot come back as it was. The case
+  `long list` keeps it for the job.
+- As changed, it would have passed if every carry of such a folder were refused, or if a sound one were dropped in silence. It now also requires the error for a sound carry, and the right tokens if the carry's source has no exclusions.
+
+The test of globs that 8f0a841 moved out of `tests/open/` is stricter: it has a glob through a link, and requires that unchanged records still pass.

@@ -51,8 +51,8 @@ HASHED = "folder with a long list"
 def test_the_carry_of_an_excluded_document_is_refused(cluster, client, names, stop, kind, tmp_path):
     (short, long), (after, carry) = names, stop
 
-    def without(document):
-        exclude = {long: [document], short: range(10_001 if "long list" in kind else 0)}
+    def without(*documents):
+        exclude = {long: documents, short: range(10_001 if "long list" in kind else 0)}
         job = client.submit(names, exclude=exclude, **after)
         if kind == "resting source":
             job.wait()
@@ -67,6 +67,9 @@ def test_the_carry_of_an_excluded_document_is_refused(cluster, client, names, st
     sequences = without(carried)
     cause = "only the hash" if kind == HASHED else "carry is the rest of a document"
     if kind == HASHED:
+        with pytest.raises(RefusedError, match=cause):
+            without((carried + 1) % DOCUMENTS)[0]
+        assert without()[0].inputs.tolist() == carry[:LENGTH]
         with pytest.raises(RefusedError, match=cause):
             _ = sequences.is_carry_excluded
         assert carry[0] not in sequences.epoch.sequences(LENGTH).batch(0, 1).inputs
