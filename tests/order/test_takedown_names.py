@@ -65,7 +65,7 @@ def test_a_changed_source_keeps_its_takedown(cluster, name, tmp_path, rests, suf
     assert_out_or_refused(result, out)
 
 
-@pytest.mark.parametrize("glob", ["", "*.txt", "**/*.txt"])
+@pytest.mark.parametrize("glob", ["", "*.txt", "**/*.txt", "part-0-b.txt", "*-b.txt"])
 def test_a_folder_that_is_written_again_keeps_its_takedown(cluster, name, tmp_path, glob):
     old = write_records(tmp_path / "crawl/part-0-a.txt", [lines("web", 100).encode()])
     cluster.run("dataset", "add", name, old.parent)
