@@ -12,6 +12,18 @@
 
 **Cost.** If holders are dead for good but not replaced, a reader fails only when its patience ends. It still names the cause.
 
-**Open.** Another tester (a model) still got the refusal in 6 of 27 runs when the holders were killed and then drained. `NoHolderMayReturn` trusts `live`, which a killed worker stays for 2.5 s.
-The likely fix also requires `Roster::Silence` to be zero, which it is not after an unanswered survey. That comes from reading, and does not explain one refusal 4 s after the kill.
-It was not tried, since no time was left for the many runs that this race needs. `tests/open/test_open_drained_holders.py` fails now and then.
+## Holders that were also drained
+
+Another tester (a model) still got the refusal in 6 of 27 runs when the holders were killed and then drained. The drain matters because a silent worker that is not drained may have
+the source's mount, so that no rebuild fails for good.
+
+**Causes.** The first fix took "live" for "has answered", but a killed worker stays live for 2.5 s. And it took a holder of which the coordinator had never heard for one that
+was replaced, so a coordinator that had restarted refused readers every time.
+
+**Fix.** The survey that finds a segment lost records which of its holders answered. The refusal needs each holder to be among those and unchanged since, or to be no longer in the register.
+
+**Tests.** `test_a_reader_waits_for_holders_that_reboot_during_their_drain` and `test_a_reader_waits_for_holders_that_a_new_coordinator_has_not_heard`.
+`test_a_reader_is_told_of_a_loss_once_the_holders_have_said_so` shows that a real loss is still refused at once.
+
+**What was considered.** Requiring `Roster::Silence` to be zero would have missed the second cause, and a holder that was only overdue, which no survey waits for.
+One of the tester's refusals came 4 s after the kill. I did not find out why, but no refusal depends on such times any more.

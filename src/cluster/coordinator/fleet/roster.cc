@@ -304,6 +304,10 @@ bool Roster::IsReplaced(WorkerId id) const {
   return member != nullptr && member->replaced;
 }
 
+bool Roster::IsGone(WorkerId id) const {
+  return Find(id) != nullptr ? IsReplaced(id) : !awaits_register_ && !unheard_.contains(id);
+}
+
 bool Roster::Drains(WorkerId id) const {
   const Member* const member = Find(id);
   return member != nullptr ? member->drains() : draining_.contains(id);

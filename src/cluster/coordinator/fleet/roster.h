@@ -52,6 +52,7 @@ class Roster {
   [[nodiscard]] const Member* Find(WorkerId id) const;  // Null if never heard of.
   [[nodiscard]] bool IsLive(WorkerId id) const;
   [[nodiscard]] bool IsReplaced(WorkerId id) const;  // See Member::replaced.
+  [[nodiscard]] bool IsGone(WorkerId id) const;      // The same, also if it has not been heard of.
   [[nodiscard]] bool Drains(WorkerId id) const;      // Also if it has not been heard of.
 
   // The workers that have not been replaced, by name. Of one that is known only from the register,

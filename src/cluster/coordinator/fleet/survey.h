@@ -110,6 +110,9 @@ class Survey {
   [[nodiscard]] const std::vector<WorkerId>& holders() const { return holders_; }  // Of any blob.
   [[nodiscard]] bool all_answered() const { return all_answered_; }    // And could read all.
   [[nodiscard]] bool asked_in_vain() const { return asked_in_vain_; }  // Of a live worker.
+  [[nodiscard]] bool HasAnswered(WorkerId worker) const {
+    return WorkerOf(worker).word == Worker::kAnswered;
+  }
   [[nodiscard]] bool IsOnlyASource(WorkerId worker) const { return WorkerOf(worker).drains; }
   [[nodiscard]] uint64_t NameSumOf(WorkerId worker) const { return WorkerOf(worker).name_sum; }
   [[nodiscard]] uint64_t fingerprint() const { return fingerprint_; }

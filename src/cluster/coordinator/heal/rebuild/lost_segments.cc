@@ -59,7 +59,8 @@ bool CostsAScan(const PackedEpoch& epoch, const SegmentList& segments) {
   return cells * kSharesInAScan > epoch.rest().cells();
 }
 
-Task<SegmentList> ConfirmLosses(CoordinatorContext& coordinator, SegmentList suspects) {
+Task<SegmentList> ConfirmLosses(CoordinatorContext& coordinator, SegmentList suspects,
+                                Denials* denials) {
   if (suspects.empty()) co_return suspects;
   co_await coordinator.fleet.roster.Settled();
   BlobList blobs;
@@ -67,13 +68,20 @@ Task<SegmentList> ConfirmLosses(CoordinatorContext& coordinator, SegmentList sus
   std::optional<Survey> survey;
   co_await Race(coordinator.host, TakeInto(coordinator.fleet, blobs, survey),
                 UntilAllSeemLost(coordinator.fleet, suspects));
-  if (!survey) co_return suspects;
-
-  const Holding epoch{Holding::kEpoch, OwnerId(suspects.front().blob().owner())};
-  HolderChanges unlisted = co_await UnlistedHolders(coordinator.host, *survey);
-  if (!unlisted.empty()) co_await PublishHolders(coordinator, epoch, std::move(unlisted));
-  std::erase_if(suspects,
-                [&](const pb::Segment& one) { return survey->Of(one.blob()).readable(); });
+  if (survey) {
+    const Holding epoch{Holding::kEpoch, OwnerId(suspects.front().blob().owner())};
+    HolderChanges unlisted = co_await UnlistedHolders(coordinator.host, *survey);
+    if (!unlisted.empty()) co_await PublishHolders(coordinator, epoch, std::move(unlisted));
+    std::erase_if(suspects,
+                  [&](const pb::Segment& one) { return survey->Of(one.blob()).readable(); });
+  }
+  if (denials == nullptr) co_return suspects;
+  for (const pb::Segment& lost : suspects) {
+    std::set<WorkerId>& denied_by = (*denials)[lost.begin()];
+    for (const WorkerId holder : HoldersOf(lost.blob())) {
+      if (survey && survey->HasAnswered(holder)) denied_by.insert(holder);
+    }
+  }
   co_return suspects;
 }
 

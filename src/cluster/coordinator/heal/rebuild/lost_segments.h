@@ -5,6 +5,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <set>
 #include <vector>
 
 #include "cluster/coordinator/core/context.h"
@@ -24,9 +26,13 @@ SegmentList SeemingLosses(const Roster& roster, const PackedEpoch& epoch, uint32
 
 bool CostsAScan(const PackedEpoch& epoch, const SegmentList& segments);
 
+// By each lost segment's first cell, the listed holders that have said that they cannot give it.
+using Denials = std::map<uint32_t, std::set<WorkerId>>;
+
 // Those of `suspects` that no worker can give just now. If workers turn out to have copies that are
 // not listed, such as spares that are still being made, it lists them. Throws as PublishHolders
-// does.
-Task<SegmentList> ConfirmLosses(CoordinatorContext& coordinator, SegmentList suspects);
+// does. It adds to `denials`, unless that is null.
+Task<SegmentList> ConfirmLosses(CoordinatorContext& coordinator, SegmentList suspects,
+                                Denials* denials = nullptr);
 
 }  // namespace eshuf

@@ -49,12 +49,15 @@ Task<> UntilSet(Host& host, const bool& flag) {
   while (!flag) co_await host.Sleep(kPause);
 }
 
-// Whether each holder is gone for good, or was fit to answer then and has not changed since.
-bool NoHolderMayReturn(const Roster& roster, const pb::Segment& segment, Instant asked) {
+// Whether each holder is gone for good, or has said that it lacks the segment and not changed
+// since.
+bool NoHolderMayReturn(const Roster& roster, const pb::Segment& segment, const Denials& denials,
+                       Instant asked) {
+  const auto denied_by = denials.find(segment.begin());
+  if (denied_by == denials.end()) return false;
   return std::ranges::all_of(HoldersOf(segment.blob()), [&](WorkerId id) {
-    const Member* const holder = roster.Find(id);
-    return holder == nullptr || holder->replaced ||
-           (holder->live && holder->late != Late::kSigns && holder->steady_since <= asked);
+    return roster.IsGone(id) || (denied_by->second.contains(id) && roster.IsLive(id) &&
+                                 roster.Find(id)->steady_since <= asked);
   });
 }
 
@@ -73,8 +76,8 @@ void Rebuilder::Urge(JobId job, const pb::Segment& segment) {
   demand.waited_for = true;
   const auto refusal = refusals_.find(job);
   if (refusal != refusals_.end() && host_->Now() < refusal->second.until &&
-      refusal->second.cells.contains(segment.begin()) &&
-      NoHolderMayReturn(coordinator_->fleet.roster, segment, refusal->second.asked)) {
+      NoHolderMayReturn(coordinator_->fleet.roster, segment, refusal->second.lost,
+                        refusal->second.asked)) {
     throw Error(ErrorKind::kConflict, "records of this epoch are lost: {}", refusal->second.cause);
   }
 }
@@ -130,7 +133,7 @@ Task<> Rebuilder::Serve(JobId job, Demand& demand) {
     const Result<> served = co_await Try(RebuildWanted(job, demand));
     if (served.Is(ErrorKind::kNotFound) && demand.rebuilding) {
       std::erase_if(refusals_, [&](const auto& old) { return old.second.until < host_->Now(); });
-      refusals_[job] = {.cells = demand.lost,
+      refusals_[job] = {.lost = demand.lost,
                         .cause = served.error().what(),
                         .asked = asked,
                         .until = host_->Now() + kRefusalLasts};
@@ -148,11 +151,10 @@ Task<> Rebuilder::Serve(JobId job, Demand& demand) {
 Task<> Rebuilder::RebuildWanted(JobId job, Demand& demand) {
   const Epoch epoch = co_await Open(job);
   SegmentList lost;
+  demand.lost.clear();
   if (epoch.document) {
     lost = co_await ConfirmWanted(*epoch.document, demand);
     demand.rebuilding = !lost.empty();
-    demand.lost.clear();
-    for (const pb::Segment& segment : lost) demand.lost.insert(segment.begin());
   } else {
     demand.wanted.clear();
     demand.rebuilding = co_await IsLost(coordinator_->fleet, epoch.job.document());
@@ -189,7 +191,7 @@ Task<SegmentList> Rebuilder::ConfirmWanted(const PackedEpoch& epoch, Demand& dem
     if (found != indexes.end() && first_cell(*found) == cell)
       suspects.push_back(epoch.item(*found));
   }
-  SegmentList lost = co_await ConfirmLosses(*coordinator_, std::move(suspects));
+  SegmentList lost = co_await ConfirmLosses(*coordinator_, std::move(suspects), &demand.lost);
   std::set<uint32_t> confirmed;
   for (const pb::Segment& segment : lost) confirmed.insert(segment.begin());
   demand.wanted.insert(confirmed.begin(), confirmed.end());
@@ -198,7 +200,8 @@ Task<SegmentList> Rebuilder::ConfirmWanted(const PackedEpoch& epoch, Demand& dem
   SegmentList others = SeemingLosses(coordinator_->fleet.roster, epoch, lost.front().begin());
   std::erase_if(others,
                 [&](const pb::Segment& other) { return confirmed.contains(other.begin()); });
-  for (pb::Segment& other : co_await ConfirmLosses(*coordinator_, std::move(others))) {
+  for (pb::Segment& other :
+       co_await ConfirmLosses(*coordinator_, std::move(others), &demand.lost)) {
     lost.push_back(std::move(other));
   }
   co_return lost;

@@ -58,7 +58,7 @@ class Rebuilder {
   // What this coordinator does for one epoch's readers. Segments are named by their first cell.
   struct Demand {
     std::set<uint32_t> wanted;
-    std::set<uint32_t> lost;  // Those of the latest round.
+    Denials lost;  // Those of the latest round.
     bool rebuilding = false;
     bool waited_for = false;  // If not, the losses only lie ahead of readers.
   };
@@ -67,7 +67,7 @@ class Rebuilder {
     std::string cause;
   };
   struct Refusal {
-    std::set<uint32_t> cells;
+    Denials lost;
     std::string cause;
     Instant asked;  // The holders.
     Instant until;
