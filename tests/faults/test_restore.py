@@ -277,6 +277,53 @@ def test_nothing_changes_during_a_restore_which_can_be_repeated(start_cluster, t
     assert cluster.run("cat", cluster.shuffle("data", "--seed=2")) == b"a\n"
 
 
+def test_health_fails_while_there_are_orphans(start_cluster, tmp_path):
+    def is_healthy():
+        return cluster.attempt("health").returncode == 0
+
+    def restore(backup):
+        lose_metadata(cluster)
+        cluster.run("restore", tmp_path / backup)
+
+    cluster = start_cluster()
+    for name in "older", "newer":
+        cluster.run("dataset", "add", name, "-", input=b"a\n")
+        cluster.run("backup", tmp_path / name)
+    restore("older")
+    wait_until(lambda: b"newest backup" in cluster.attempt("health").stdout, "health asks for it")
+    assert b"--remove" not in cluster.attempt("health").stdout
+    assert b"newest backup" in cluster.run("orphans")
+
+    restore("newer")
+    wait_until(is_healthy, "the newer backup has explained all data")
+    restore("older")
+    wait_until(lambda: b"newest backup" in cluster.attempt("health").stdout, "health asks again")
+    cluster.run("orphans", "--remove")
+    wait_until(is_healthy, "the orphans are given up")
+
+
+def test_a_read_names_the_cause_when_only_a_backup_and_a_source_are_left(start_cluster, tmp_path):
+    def is_told():
+        read = cluster.attempt("cat", job, "--patience=1")
+        assert (read.returncode, read.stdout) == (1, b"")
+        return "remove the dataset, add it again" in read.stderr
+
+    cluster, file = start_cluster(), write_records(tmp_path / "a.txt", make_records(1000))
+    cluster.run("dataset", "add", "cached", file, "--cache")
+    epoch = cluster.run("cat", job := cluster.shuffle("cached", "--seed=1"))
+    cluster.run("backup", tmp_path / "backup")
+    cluster.down()
+    for process in cluster.etcd + cluster.workers + cluster.coordinators:
+        shutil.rmtree(process.dir)
+    cluster.up()
+    cluster.run("restore", tmp_path / "backup")
+    wait_until(is_told, "the reader is told what to do")
+
+    cluster.run("dataset", "rm", "cached")
+    cluster.run("dataset", "add", "cached", file, "--cache")
+    assert cluster.run("cat", cluster.shuffle("cached", "--seed=1")) == epoch
+
+
 def test_lost_metadata_fails_health_and_replaces_no_backup(start_cluster, tmp_path):
     cluster, path = start_cluster(workers=1), tmp_path / "backup.json"
     cluster.run("dataset", "add", "data", "-", input=b"a\n")

@@ -1,22 +1,9 @@
 """Open bugs of what follows a restore."""
 
-from open_bugs import open_bug, the_bug, within
+from open_bugs import open_bug, the_bug
 from restoring import lose_metadata
 
-from harness import add_team, wait_until, write_records
-
-
-@open_bug("after any restore, the workers are no longer asked for unknown data")
-def test_health_fails_while_there_are_orphans(start_cluster, tmp_path):
-    cluster = start_cluster()
-    cluster.run("dataset", "add", "known", "-", input=b"a\n")
-    cluster.run("backup", tmp_path / "backup")
-    cluster.run("dataset", "add", "newer", "-", input=b"b\n")
-    lose_metadata(cluster)
-    cluster.run("restore", tmp_path / "backup")
-    wait_until(lambda: b"--remove" in cluster.run("orphans"), "the orphans show")
-    with the_bug():
-        assert not within(60, lambda: cluster.attempt("health").returncode == 0)
+from harness import add_team, write_records
 
 
 @open_bug("a root that is replaced counts as withdrawn, and the backup lacks the wider one")

@@ -31,8 +31,10 @@ void ShowOrphans(const Json& listing) {
   }
   if (rows.size() == 1) return fmt::print("The workers that answer hold no orphans\n");
   PrintTable(rows);
-  fmt::print("{}\n", listing["removed"] ? "The workers now delete these"
-                                        : "`eshuf orphans --remove` deletes these for good");
+  fmt::print("{}\n", listing["removed"]
+                         ? "The workers now delete these"
+                         : "Restore the newest backup first, which may bring these back. "
+                           "`eshuf orphans --remove` deletes them for good");
 }
 
 }  // namespace

@@ -260,11 +260,11 @@ class Look {
 
   Task<> Losses() {
     co_await RequireNoRestore(coordinator_->catalog.meta);
-    if (const size_t forgotten = co_await losses_->CountForgotten(*coordinator_); forgotten > 0) {
+    if (const size_t orphans = co_await losses_->CountOrphans(*coordinator_); orphans > 0) {
       Problem(
-          "datasets or epochs on the workers that the metadata does not know: {}. Restore a "
-          "backup, or see `eshuf orphans`",
-          forgotten);
+          "datasets or epochs on the workers that the metadata does not know: {}. Restore the "
+          "newest backup, which may bring them back. `eshuf orphans` lists them",
+          orphans);
     } else {
       co_await coordinator_->gatekeeper.RequireMetadata();
     }

@@ -1,6 +1,6 @@
 #include "cluster/coordinator/heal/loss_watch.h"
 
-#include <algorithm>
+#include <string_view>
 
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/heal/report.h"
@@ -14,8 +14,11 @@ constexpr Duration kStockLasts = 20s;
 }  // namespace
 
 Task<size_t> LossWatch::CountForgotten(CoordinatorContext& coordinator) {
-  Catalog& catalog = coordinator.catalog;
-  if ((co_await catalog.meta.Glimpse(keys::Of(keys::kRestored))).count > 0) co_return 0;
+  if ((co_await coordinator.catalog.meta.Glimpse(keys::Of(keys::kRestored))).count > 0) co_return 0;
+  co_return co_await CountOrphans(coordinator);
+}
+
+Task<size_t> LossWatch::CountOrphans(CoordinatorContext& coordinator) {
   co_await coordinator.fleet.roster.Settled();
   const uint64_t workers = HashOfWorkers(coordinator.fleet.roster);
   if (!asked_ || coordinator.host.Now() - *asked_ > kStockLasts || workers != workers_) {
@@ -25,9 +28,14 @@ Task<size_t> LossWatch::CountForgotten(CoordinatorContext& coordinator) {
     workers_ = workers;
     asked_ = coordinator.host.Now();
   }
-  // Without a restore, each live owner is below its issuer's watermark, so those need no listing.
-  const Census census(co_await catalog.meta.List(keys::Of(keys::kIssuers), 0));
-  co_return std::ranges::count_if(held_, [&](OwnerId id) { return census.IsOrphan(id); });
+  // The watermarks mostly explain all ids, and are far fewer than the live owners.
+  std::vector<OwnerId> orphans = held_;
+  for (const std::string_view prefix : {keys::kIssuers, keys::kRestored, keys::kOwners}) {
+    if (orphans.empty()) break;
+    const Census census(co_await coordinator.catalog.meta.List(keys::Of(prefix), 0));
+    std::erase_if(orphans, [&](OwnerId id) { return !census.IsOrphan(id); });
+  }
+  co_return orphans.size();
 }
 
 }  // namespace eshuf

@@ -13,8 +13,11 @@ namespace eshuf {
 
 class LossWatch {
  public:
-  // How many datasets and epochs on the workers the metadata does not know. None after a restore,
-  // which is expected to leave such orphans. What the workers hold may be from a while ago.
+  // How many datasets and epochs on the workers the metadata does not know. What the workers hold
+  // may be from a while ago.
+  Task<size_t> CountOrphans(CoordinatorContext& coordinator);
+
+  // The same, but none after a restore, where they are no sign that the metadata is lost.
   Task<size_t> CountForgotten(CoordinatorContext& coordinator);
 
  private:

@@ -35,12 +35,20 @@ constexpr uint32_t kIoErrorsMax = 4;
 constexpr size_t kInputsAtOnce = 4;
 constexpr size_t kErrorBytesMax = 4000;
 
+constexpr std::string_view kNeedsIndex =
+    ". It cannot be read from its source again without that, which no backup holds. If the disks "
+    "of "
+    "the workers and the metadata hosts are lost for good, remove the dataset, add it again and "
+    "repeat its jobs";
+
 Task<> LoadInput(CoordinatorContext& coordinator, const Record::Input& input,
                  const StoredDataset& dataset, std::shared_ptr<const PackedDataset>& loaded) {
   auto document = co_await Try(FindDocument(coordinator, dataset));
   if (!document.ok()) {
-    throw Error(document.error().kind(), "the index of dataset {}: {}", input.name(),
-                document.error().what());
+    throw Error(
+        document.error().kind(), "the index of dataset {}: {}{}", input.name(),
+        document.error().what(),
+        dataset->contents().has_source() && !document.Is(ErrorKind::kInvalid) ? kNeedsIndex : "");
   }
   co_await RequireRoots(coordinator, dataset.record, *document.value());
   loaded = std::move(document.value());
