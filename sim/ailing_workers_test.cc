@@ -5,11 +5,13 @@
 #include <algorithm>
 #include <functional>
 #include <nlohmann/json.hpp>
+#include <ranges>
 #include <set>
 #include <string>
 
 #include "sim/beds.h"
 #include "sim/departures.h"
+#include "sim/operations.h"
 #include "sim/script.h"
 
 namespace eshuf::sim {
@@ -50,16 +52,24 @@ TEST(AilingWorkers, ALoadCountsNoCopyOnADiskThatIsKnownToBeDead) {
 }
 
 // The list of the blocks is the last thing that a load stores.
-Task<> KillBeforeTheSeal(Cluster& cluster) {
+Task<> KillBeforeTheSeal(Duration call, Cluster& cluster) {
   while (PlacesOf(cluster, "/block-list").empty()) co_await cluster.client.Sleep(10us);
   FakeDisk& disk = cluster.machines[0].workers.front().disk;
   ++disk.write_bans;
   ++disk.read_failures;
+  disk.microseconds_per_call = call / 1us;
 }
 
-Task<> LoadOntoADiskThatThenDies(Cluster& cluster, ApiClient& api) {
+// Each call of the disk takes so long, but for a moment in which it gets its blocks.
+Task<> LoadOntoADiskThatThenDies(Duration call, Cluster& cluster, ApiClient& api) {
+  if (call > 0s) {
+    FakeDisk& disk = cluster.machines[0].workers.front().disk;
+    disk.microseconds_per_call = call / 1us;
+    co_await api.host().Sleep(15s);
+    disk.microseconds_per_call = 0;
+  }
   TaskGroup fault(cluster.client);
-  fault.Spawn(KillBeforeTheSeal(cluster));
+  fault.Spawn(KillBeforeTheSeal(call, cluster));
   co_await AddDataset(api, "data", 100'000, 20);
   EXPECT_EQ(fault.running(), 0);
   for (const auto& [path, machines] : PlacesOf(cluster, kBlocks)) {
@@ -68,7 +78,54 @@ Task<> LoadOntoADiskThatThenDies(Cluster& cluster, ApiClient& api) {
 }
 
 TEST(AilingWorkers, ALoadCountsNoCopyOnADiskThatHasJustDied) {
-  PlaySeeds({}, LoadOntoADiskThatThenDies);
+  PlaySeeds({}, std::bind_front(LoadOntoADiskThatThenDies, 0s));
+}
+
+TEST(AilingWorkers, ALoadCountsNoCopyOnASlowDiskThatHasJustDied) {
+  PlaySeeds({}, std::bind_front(LoadOntoADiskThatThenDies, 1500ms));
+}
+
+// The healer cannot move the drained worker's copies, since no other disk takes them.
+Task<> RepeatALoadAsADrainedDiskDies(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 20);
+  for (Machine& machine : cluster.machines | std::views::drop(1))
+    ++machine.workers.front().disk.fillers;
+  co_await SetDraining(cluster, cluster.machines[0], true);
+  co_await api.host().Sleep(5s);
+  co_await AddDataset(api, "data", 100'000, 20);
+  ++WorkerOn(cluster, 0).disk.write_bans;
+  EXPECT_FALSE((co_await Try(AddDataset(api, "data", 100'000, 20))).ok());
+}
+
+TEST(AilingWorkers, ARepeatedLoadCountsNoCopyOnADrainedDiskThatHasJustDied) {
+  PlaySeeds({.machines = 4}, RepeatALoadAsADrainedDiskDies);
+}
+
+// Each of the two disks has a copy of everything, and no other could take its place.
+Task<> CountCopiesAsADiskFails(int FakeDisk::* fault, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 10'000, 2);
+  co_await TimeJob(api, "data", "1", true);
+  const std::string job = (co_await api.Get("/v1/jobs")).at("jobs").at(0).at("job");
+  co_await api.host().Sleep(10s);
+  EXPECT_EQ((co_await api.Get("/v1/jobs/" + job)).at("all_copies"), true);
+  FakeDisk& disk = cluster.machines[0].workers.front().disk;
+  ++(disk.*fault);
+  while ((co_await Problems(api)) == "[]") co_await api.host().Sleep(10ms);
+  const nlohmann::json report = co_await api.Get("/v1/healing");
+  EXPECT_TRUE(report.at("current") == false || report.at("copies_missing") != 0 ||
+              report.at("copies_away") != 0)
+      << report;
+  EXPECT_EQ((co_await api.Get("/v1/jobs/" + job)).at("all_copies"), false);
+  --(disk.*fault);
+  co_await api.host().Sleep(1min);
+  EXPECT_EQ((co_await api.Get("/v1/jobs/" + job)).at("all_copies"), true);
+  EXPECT_EQ(co_await Problems(api), "[]");
+}
+
+TEST(AilingWorkers, NoCountOfCopiesOutlastsTheFailureOfADisk) {
+  for (const auto fault : {&FakeDisk::write_bans, &FakeDisk::hangs}) {
+    PlaySeeds({.machines = 2, .coordinators = 1}, std::bind_front(CountCopiesAsADiskFails, fault));
+  }
 }
 
 // Two machines go down, and the first one's worker comes back under the second one's name. By

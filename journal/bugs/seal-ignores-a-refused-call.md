@@ -17,7 +17,7 @@ A repeated part of a dataset that still lacked others counted its copies only at
 A repeated part waits for healing, as a repeated whole load does.
 
 **What failed.** I first waited for every test, however slow. A client repeats its seal after 8 s, and each repetition begins a new test, so by reading, a disk whose tests take 5 s would hold a load up for minutes.
-So a disk whose last test passed but took over 2 s is waited for only a second. If such a disk dies just then, its copies still count.
+So a disk whose last test passed but took over 2 s was waited for only a second, [until a later fix](load-counts-slow-disk-that-died.md).
 
 Joins tested the disks while they held the coordinator's only turn, so one disk with tests of 1.7 s stalled twenty loads that ended together. A tester (a model) found that. They now test before their turn, and so share
 one test (`Loading.JoinsShareTheirTestsOfASlowDisk`). A worker that dies while a join waits for its turn is noticed only after the usual 2.5 s.

@@ -48,3 +48,15 @@ def test_the_healer_misses_the_copies_on_a_failing_disk(cluster):
     fail_a_holder(cluster)
     wait_until(lambda: b"read-only disk" in cluster.attempt("health").stdout, "the fault is known")
     wait_until(misses_copies, "the healer misses the copies")
+
+
+def test_an_epoch_lacks_copies_once_a_holders_disk_fails(cluster):
+    def all_copies():
+        return {cluster.json("status", job)["all_copies"] for _ in range(10)}
+
+    cluster.add_workers(2, megabytes=200)
+    cluster.load("data", 1)
+    job = cluster.shuffle("data")
+    wait_until(lambda: all_copies() == {True}, "the coordinators have counted all copies")
+    fail_a_holder(cluster)
+    wait_until(lambda: all_copies() == {False}, "they miss those on the failing disk")

@@ -8,7 +8,10 @@ namespace eshuf {
 namespace {
 
 constexpr Duration kDocumentPatience = 2s;
-constexpr Duration kLackRemembered = 1s;
+
+// A count also changes with no change to the hash of the workers: a holder may stop answering, and
+// a copy may be made again where it is listed.
+constexpr Duration kCountRemembered = 1s;
 constexpr size_t kRememberedMax = 4096;
 
 constexpr Duration kCountPatience = 2s;
@@ -33,9 +36,8 @@ Task<bool> CopyCheck::Count(const pb::JobRecord& job) {
     found_.clear();
   const uint32_t owed = fleet.roster.CopiesOwed(job.copies());
   if (const auto known = found_.find(key); known != found_.end()) {
-    // A copy may be made again where it is listed, which changes no document.
     const auto [copies, when] = known->second;
-    if (copies >= owed || fleet.host.Now() - when < kLackRemembered) co_return copies >= owed;
+    if (fleet.host.Now() - when < kCountRemembered) co_return copies >= owed;
   }
   auto epoch = co_await Try(Within(fleet.host, kDocumentPatience, "the list of segments",
                                    coordinator_->documents.Epoch(job.document())));

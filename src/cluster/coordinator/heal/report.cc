@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "cluster/coordinator/catalog/keys.h"
+#include "cluster/protocol/worker_state.h"
 #include "records/order/digest.h"
 
 namespace eshuf {
@@ -39,7 +40,8 @@ uint64_t HashOfWorkers(const Roster& roster) {
   uint64_t sum = 0;
   for (const auto& [id, member] : roster.members()) {
     const pb::Heartbeat& heard = member.heartbeat;
-    if (member.live) sum += HashOf({id, heard.incarnation(), heard.blobs_damaged()});
+    const uint64_t disk = (heard.disk_unwritable() ? 2 : 0) + (member.disk_fails() ? 1 : 0);
+    if (member.live) sum += HashOf({id, StateOf(heard), disk});
   }
   return sum;
 }

@@ -23,8 +23,6 @@ constexpr Duration kFirstRoundAfter = 5min;
 constexpr Duration kRoundPause = 6h;
 constexpr Duration kDiskTestPause = 5s;
 constexpr Duration kFailedDiskTestPause = 1s;
-constexpr Duration kSlowDiskTest = 2s;
-constexpr Duration kSlowDiskPatience = 1s;
 
 // A round begins anywhere, so that a worker that often restarts still gets round.
 size_t AnyOf(Host& host, size_t count) { return count == 0 ? 0 : host.Random() % count; }
@@ -99,7 +97,6 @@ class DiskTests {
         co_await WaitAtMost(host, asked_, failure.empty() ? kDiskTestPause : kFailedDiskTestPause);
       }
       ++begun_;
-      const Instant began = host.Now();
       TaskGroup watch(host);
       watch.Spawn(NoteStall(*worker_));
       const Result<> tested = co_await Try(host.Offload([this] { WriteAndRead(*worker_); }));
@@ -107,17 +104,14 @@ class DiskTests {
       const bool fails = !tested.ok() && !tested.Is(ErrorKind::kExhausted);
       if (fails && failure.empty()) host.Log("disk_fails", "{}", tested.error().what());
       failure = fails ? tested.error().what() : "";
-      is_slow_ = host.Now() - began > kSlowDiskTest;
       ++ended_;
       has_ended_.NotifyAll();
     }
   }
 
  private:
-  // A load that asks again begins another test, so it would never end if it waited for slow ones.
   Task<> UntilEnded(uint64_t test) {
-    if (is_slow_) co_await WaitAtMost(worker_->host, has_ended_, kSlowDiskPatience);
-    while (ended_ < test && !is_slow_) co_await has_ended_.Wait();
+    while (ended_ < test) co_await has_ended_.Wait();
   }
 
   Task<pb::DiskProof> Prove(const pb::ProveDisk& /*request*/) {
@@ -135,7 +129,6 @@ class DiskTests {
   uint64_t wanted_ = 0;  // These three count tests.
   uint64_t begun_ = 0;
   uint64_t ended_ = 0;
-  bool is_slow_ = false;  // In the last one.
   Signal asked_;
   Signal has_ended_;
 };

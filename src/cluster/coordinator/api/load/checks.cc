@@ -156,8 +156,21 @@ Task<> RequireCopies(Fleet fleet, BlobList blobs, std::string dataset) {
                   : "Repeat its parts to repair it");
 }
 
+std::vector<WorkerId> WorkersWhere(const Roster& roster, bool drained) {
+  std::vector<WorkerId> workers;
+  for (const auto& [id, member] : roster.members()) {
+    if (member.live && (member.duty == Duty::kDrained) == drained) workers.push_back(id);
+  }
+  return workers;
+}
+
 Task<> RequireAllCopies(Fleet fleet, BlobList blobs, WorkerTest has_shown, uint32_t copies,
                         std::string dataset, std::optional<uint32_t> part) {
+  if (std::vector drained = WorkersWhere(fleet.roster, /*drained=*/true); !drained.empty()) {
+    const ShownCopies shown = co_await ShownCopies::Of(fleet.host, blobs);
+    std::erase_if(drained, [&](WorkerId worker) { return !shown.listed().contains(worker); });
+    co_await TestDisks(fleet, std::move(drained));
+  }
   const Survey survey = co_await Survey::Recall(fleet, blobs, std::move(has_shown),
                                                 PatienceFor(fleet.roster, copies));
   const auto is_short = [copies](const BlobGroup& /*group*/, const Copies& found) {

@@ -49,9 +49,12 @@ Task<> NoteShortBlobs(Fleet fleet, BlobList blobs, ReceiptStates states, uint32_
 // kConflict if no holder of one can ever give it.
 Task<> RequireCopies(Fleet fleet, BlobList blobs, std::string dataset);
 
+std::vector<WorkerId> WorkersWhere(const Roster& roster, bool drained);
+
 // For the parts of an upload, which may have lost copies since they arrived. Throws kUnavailable
 // until the healer has put each blob on `copies` machines again, and kConflict if it never can.
-// With a `part`, the blocks of others do not count.
+// With a `part`, the blocks of others do not count. It tests the disks of drained holders, and the
+// caller has tested all others. So a slow disk holds up no load once its drain has moved the data.
 Task<> RequireAllCopies(Fleet fleet, BlobList blobs, WorkerTest has_shown, uint32_t copies,
                         std::string dataset, std::optional<uint32_t> part = std::nullopt);
 

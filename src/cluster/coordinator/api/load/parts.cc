@@ -254,9 +254,8 @@ Task<HttpResponse> JoinParts(CoordinatorContext& coordinator, const ApiCall& cal
   Semaphore::Permit turn;
   // A seal speaks only for its own part, and for its own time.
   if (upload->parts() > 1 || request.upload().bytes_sent() == 0) {
-    const auto workers = std::views::keys(coordinator.fleet.roster.members());
-    std::vector<WorkerId> all(workers.begin(), workers.end());
-    co_await TestDisks(coordinator.fleet, std::move(all));
+    co_await TestDisks(coordinator.fleet,
+                       WorkersWhere(coordinator.fleet.roster, /*drained=*/false));
     // Parts that end together all ask for this. The first does it, and the rest find it done.
     if (upload->parts() > 1 && !request.only_this_part())
       turn = co_await coordinator.joining.Acquire();
