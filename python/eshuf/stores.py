@@ -1,6 +1,7 @@
 """Reads files and ranges of them from a folder on a disk or in a bucket."""
 
 import contextlib
+import email.utils
 import functools
 import os
 import re
@@ -72,6 +73,7 @@ class S3Store:
     prefix: str  # Empty, or ends in a slash.
     patience_seconds: float
     has_read: bool = False  # So keys that do not fit may be in the middle of a rotation.
+    clock_lag_minutes: int = 0  # How far this machine is behind the store.
     gap_bytes: ClassVar[int] = 512 << 10
 
     def read(self, name: str, begin: int = 0, end: int | None = None) -> bytes:
@@ -94,7 +96,8 @@ class S3Store:
         patience, rotated_by = Patience(self.patience_seconds), None
         for _ in patience.attempts():
             try:
-                content = bytes(_s3_client(os.getpid()).get_object(**request)["Body"].read())
+                client = _s3_client(os.getpid(), self.clock_lag_minutes)
+                content = bytes(client.get_object(**request)["Body"].read())
             except (
                 exceptions.HTTPClientError,
                 exceptions.IncompleteReadError,
@@ -106,6 +109,8 @@ class S3Store:
             except exceptions.ClientError as error:
                 status = error.response["ResponseMetadata"]["HTTPStatusCode"]
                 code, failure = error.response["Error"].get("Code") or "", error
+                if code == "RequestTimeTooSkewed":  # For the second try of `read`.
+                    self._take_time_from(error.response["ResponseMetadata"]["HTTPHeaders"])
                 if self.has_read and _KEY_CODES.search(code):
                     rotated_by = rotated_by or time.monotonic() + _ROTATION_STEP_SECONDS
                     _s3_client.cache_clear()
@@ -118,9 +123,34 @@ class S3Store:
                 return content
         raise patience.give_up(f"{place}: {failure}") from failure
 
+    def _take_time_from(self, headers: dict[str, str]) -> None:
+        if told := email.utils.parsedate_tz(headers.get("date")):
+            self.clock_lag_minutes = round((email.utils.mktime_tz(told) - time.time()) / 60)
+
+
+def _sign_later(client: Any, minutes: int) -> None:  # noqa: ANN401
+    """botocore has no setting for this. Its own signer keeps the time in the request's context."""
+    from botocore import auth
+
+    class Context(dict[str, object]):
+        def __setitem__(self, name: str, value: object) -> None:
+            if name == "timestamp":
+                value = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime(time.time() + 60 * minutes))
+            super().__setitem__(name, value)
+
+    def replace_context(request: Any, **_: object) -> None:  # noqa: ANN401
+        request.context = Context(request.context)
+
+    def avoid_awscrt(context: dict[str, object], **_: object) -> str | None:
+        return "eshuf-s3v4" if context.get("auth_type") == "v4" else None
+
+    auth.AUTH_TYPE_MAPS["eshuf-s3v4"] = auth.S3SigV4Auth
+    client.meta.events.register("choose-signer.s3.GetObject", avoid_awscrt)
+    client.meta.events.register("before-sign", replace_context)
+
 
 @functools.cache
-def _s3_client(_process: int) -> Any:  # noqa: ANN401
+def _s3_client(_process: int, clock_lag_minutes: int) -> Any:  # noqa: ANN401
     """One for each process, since a fork must not share its parent's connections."""
     import botocore.config
     import botocore.session
@@ -141,4 +171,6 @@ def _s3_client(_process: int) -> Any:  # noqa: ANN401
             "the AWS profile has its endpoint_url under `s3 =`, where AWS's tools ignore it; "
             "move it up into the profile itself"
         )
+    if clock_lag_minutes:
+        _sign_later(client, clock_lag_minutes)
     return client

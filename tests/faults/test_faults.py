@@ -8,10 +8,10 @@ import signal
 import subprocess
 import time
 from dataclasses import replace
-from pathlib import Path
 
 import pytest
 from trial import SHAPE, admin_of, blobs, under_load
+from wrong_clocks import needs_faketime, restart_with_a_clock
 
 import made_up
 import reference
@@ -20,7 +20,6 @@ from checker.lab import open_lab
 from harness import BINARY, PATIENCE_S, Eshuf, logged, wait_until, write_records
 
 PAST_TIMEOUTS_S = 5  # Longer than a worker may be silent, and than a coordinator's lease.
-FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 
 
 def copy_disk(process, to):
@@ -217,28 +216,7 @@ def test_etcd_members_back_with_an_empty_and_an_old_disk(cluster, tmp_path):
     assert logged(cluster.folder, "etcd_rejoining") >= 2
 
 
-def restart_with_a_clock(cluster, process, file, hours=0):
-    """Returns a function that sets the process's wall clock so many hours ahead."""
-
-    def set_clock(hours):
-        file.with_suffix(".next").write_text(f"{hours:+}h")
-        file.with_suffix(".next").replace(file)
-
-    set_clock(hours)
-    process.kill()
-    usual = cluster.environment
-    cluster.environment = usual | {
-        "LD_PRELOAD": str(FAKETIME),
-        "FAKETIME_TIMESTAMP_FILE": str(file),
-        "FAKETIME_CACHE_DURATION": "1",
-        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-    }
-    cluster.up()
-    cluster.environment = usual
-    return set_clock
-
-
-@pytest.mark.skipif(not FAKETIME, reason="needs libfaketime")
+@needs_faketime
 def test_clocks_set_hours_wrong(cluster, tmp_path):
     set_worker = restart_with_a_clock(cluster, cluster.workers[0], tmp_path / "worker")
     set_coordinator = restart_with_a_clock(cluster, cluster.coordinators[0], tmp_path / "host")
@@ -257,7 +235,7 @@ def test_clocks_set_hours_wrong(cluster, tmp_path):
             assert coordinator_hours_ahead() == hours
 
 
-@pytest.mark.skipif(not FAKETIME, reason="needs libfaketime")
+@needs_faketime
 def test_one_wrong_clock_of_two_ends_no_token(start_cluster, tmp_path):
     def status():
         headers = {"Authorization": f"Bearer {token}"}

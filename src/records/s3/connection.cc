@@ -15,6 +15,7 @@
 #include "records/s3/key_cache.h"
 #include "records/s3/read_monitor.h"
 #include "records/s3/signature.h"
+#include "records/s3/signing_clock.h"
 #include "records/s3/xml.h"
 #include "runtime/base/crypto.h"
 #include "runtime/io/backoff.h"
@@ -53,6 +54,7 @@ struct Shared {
   std::atomic<bool> told_of_throttling = false;
   KeyCache keys{RunCredentialProcess};
   KeyRotation rotation;
+  std::atomic<int64_t> clock_lag_seconds = 0;
 
   std::condition_variable writes_changed;
   size_t writes_under_way = 0;
@@ -130,6 +132,12 @@ bool MayMeanExpiredKeys(const HttpResponse& response) {
   const std::string code = CodeOf(response);
   return code == "ExpiredToken" || code == "InvalidAccessKeyId" ||
          (code.empty() && response.status == 400);
+}
+
+bool MayMeanWrongTime(const HttpResponse& response) {
+  const std::string code = CodeOf(response);
+  return code == "RequestTimeTooSkewed" ||
+         (code.empty() && (response.status == 400 || response.status == 403));
 }
 
 // Where the service says that the bucket is, or "".
@@ -269,32 +277,45 @@ Task<> S3Connection::SendOnce(const S3Request& request, HttpResponse& response) 
 }
 
 Task<HttpDownload> S3Connection::Open(const S3Request& request) {
-  KeyCache& keys = TheShared().keys;
-  for (int redirects = 0;; ++redirects) {
+  Shared& shared = TheShared();
+  SigningClock clock(*host_, shared.clock_lag_seconds);
+  for (int redirects = 0;;) {
     // Read afresh, so that a long-running worker follows a credentials file that is rotated.
     const S3Settings settings = ReadS3Settings();
-    const S3Credentials credentials = keys.KeysFor(settings, host_->UnixSeconds());
     const auto moved = regions_.find(request.location.bucket);
     const std::string region = moved == regions_.end() ? settings.region : moved->second;
+    const int64_t now = clock.Now();
+    if (shared.keys.HaveExpired(settings, now)) {  // Or our clock is ahead. Any answer has a Date.
+      const S3Request probe{.method = "HEAD", .location = request.location};
+      const HttpDownload answer = co_await Ask(probe, settings, region, nullptr, now);
+      if (clock.CorrectBy(answer.head(), now)) continue;
+    }
+    const S3Credentials credentials = shared.keys.KeysFor(settings, now);
     answered_ = false;
-    HttpDownload download = co_await Ask(request, settings, credentials, region);
-    TheShared().ever_answered = answered_ = true;
+    HttpDownload download =
+        co_await Ask(request, settings, region, settings.signs() ? &credentials : nullptr, now);
+    shared.ever_answered = answered_ = true;
     const int status = download.head().status;
-    if (status < 300 || status == 404) TheShared().rotation.NoteAccepted(credentials);
+    if (status < 300 || status == 404) {
+      shared.rotation.NoteAccepted(credentials);
+      clock.NoteAccepted();
+    }
     if (status < 300) co_return download;
 
     const HttpResponse refusal = co_await download.ReadRest();
     if (const std::string told = RegionIn(refusal); !told.empty() && told != region) {
       regions_[request.location.bucket] = told;
-      if (redirects < kRedirectsMax) continue;
+      if (redirects++ < kRedirectsMax) continue;
       throw Error(ErrorKind::kUnavailable, "the bucket is in the region {}", told);
     }
-    ThrowRefusal(request, refusal, settings, credentials, host_->UnixSeconds());
+    if (settings.signs() && MayMeanWrongTime(refusal) && clock.CorrectBy(refusal, now)) continue;
+    ThrowRefusal(request, refusal, settings, credentials, clock.Now());
   }
 }
 
 Task<HttpDownload> S3Connection::Ask(const S3Request& request, const S3Settings& settings,
-                                     const S3Credentials& credentials, const std::string& region) {
+                                     const std::string& region, const S3Credentials* credentials,
+                                     int64_t now) {
   const S3Address address = AddressOf(request.location, settings.endpoint, region);
   const bool directory = !request.location.Zone().empty();
   HttpRequest http{.method = request.method,
@@ -306,9 +327,9 @@ Task<HttpDownload> S3Connection::Ask(const S3Request& request, const S3Settings&
   http.headers["host"] = target.authority;
   if (settings.requester_pays) http.headers["x-amz-request-payer"] = "requester";
   if (directory) http.headers.erase("content-md5");
-  if (settings.signs()) {
+  if (credentials != nullptr) {
     SignRequest(http, request.upload.piece ? request.upload_sha256 : Sha256(request.body),
-                credentials, region, host_->UnixSeconds(), directory ? "s3express" : "s3");
+                *credentials, region, now, directory ? "s3express" : "s3");
   }
   // Google's servers change this header before they check the signature.
   if (request.accepts_gzip) http.headers["accept-encoding"] = "gzip";

@@ -59,7 +59,8 @@ class S3Connection {
   // A whole successful answer. The request must be safe to repeat.
   Task<HttpResponse> Send(S3Request request);
 
-  // One attempt, up to the head of a successful answer. It follows the bucket to its region.
+  // One attempt, up to the head of a successful answer. It follows the bucket to its region, and
+  // goes by the store's clock if the store refuses ours.
   Task<HttpDownload> Open(const S3Request& request);
 
   // Repeats `attempt` while it throws kUnavailable, with growing and randomised pauses. Throttling
@@ -82,8 +83,9 @@ class S3Connection {
   Task<> Repeat(const S3Location& location, std::function<Task<>()> attempt, bool& any_failed);
   Task<> WriteOnce(const S3Request& request, HttpResponse& response);
   Task<> SendOnce(const S3Request& request, HttpResponse& response);
+  // Null `credentials` leave the request unsigned.
   Task<HttpDownload> Ask(const S3Request& request, const S3Settings& settings,
-                         const S3Credentials& credentials, const std::string& region);
+                         const std::string& region, const S3Credentials* credentials, int64_t now);
   Task<HttpDownload> Deliver(Url target, HttpRequest request, const HttpUpload& upload,
                              const S3Settings& settings);
   HttpClient& SecureClient(const std::optional<Proxy>& proxy, const std::string& ca_file);

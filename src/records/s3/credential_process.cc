@@ -7,17 +7,15 @@
 #include <unistd.h>
 
 #include <array>
-#include <boost/algorithm/string/case_conv.hpp>
-#include <boost/algorithm/string/replace.hpp>
 #include <cctype>
 #include <cerrno>
 #include <chrono>
 #include <csignal>
-#include <ctime>
 #include <nlohmann/json.hpp>
 #include <utility>
 #include <vector>
 
+#include "records/s3/times.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/error.h"
 #include "runtime/io/descriptor.h"
@@ -115,24 +113,6 @@ std::string OutputOf(const std::string& command) {
   return *output;
 }
 
-// The spellings of ISO 8601, of Python's and Go's times, of HTTP and of `date`. Each has a zone.
-int64_t ParseTime(std::string text) {
-  if (const size_t dot = text.find('.'); dot != std::string::npos) {
-    text.erase(dot, text.find_first_not_of("0123456789", dot + 1) - dot);
-  }
-  boost::to_upper(text);
-  for (const char* zone : {"UTC", "GMT"}) boost::replace_all(text, zone, "Z");
-  for (const char* format : {"%FT%T %z ", "%F %T %z ", "%FT%R %z ", "%F %R %z ", "%F %T %z Z",
-                             "%Y%m%dT%H%M%S %z ", "%a, %d %b %Y %T %z ", "%a %b %d %T %z %Y "}) {
-    std::tm time{};
-    const char* const rest = strptime(text.c_str(), format, &time);
-    if (rest == nullptr || *rest != '\0') continue;
-    const int64_t offset = time.tm_gmtoff;
-    return timegm(&time) - offset;
-  }
-  throw Failure("printed an Expiration that is not like 2030-01-31T12:00:00Z");
-}
-
 }  // namespace
 
 IssuedKeys RunCredentialProcess(const std::string& command) {
@@ -147,7 +127,9 @@ IssuedKeys RunCredentialProcess(const std::string& command) {
   IssuedKeys keys{.credentials = {.access_key = text("AccessKeyId"),
                                   .secret_key = text("SecretAccessKey"),
                                   .session_token = text("SessionToken")}};
-  if (!json["Expiration"].is_null()) keys.expires = ParseTime(text("Expiration"));
+  if (json["Expiration"].is_null()) return keys;
+  keys.expires = ParseZonedTime(text("Expiration"));
+  if (!keys.expires) throw Failure("printed an Expiration that is not like 2030-01-31T12:00:00Z");
   return keys;
 }
 

@@ -10,6 +10,10 @@ namespace {
 // that fails, or gives the same keys again, is asked ever more often as the end nears.
 constexpr int64_t kMarginSeconds = 15L * 60;
 
+// A time this far before the last renewal comes from a clock that was set back, and not from a
+// thread that had to wait. The next renewal was then planned by a wrong clock.
+constexpr int64_t kSetBackSeconds = 60;
+
 constexpr int64_t kRotationStepSeconds = 30;
 
 constexpr int64_t kNever = std::numeric_limits<int64_t>::max();
@@ -19,17 +23,26 @@ constexpr int64_t kNever = std::numeric_limits<int64_t>::max();
 S3Credentials KeyCache::KeysFor(const S3Settings& settings, int64_t now) {
   if (settings.credential_process.empty()) return settings.credentials;
   const std::scoped_lock lock(mutex_);
-  if (std::exchange(command_, settings.credential_process) != settings.credential_process) {
-    keys_.reset();
-    renew_at_ = 0;
-  }
-  if (now >= renew_at_) Renew(now);
+  RenewIfDue(settings.credential_process, now);
   if (keys_ && now < keys_->expires.value_or(kNever)) return keys_->credentials;
   throw failure_.value_or(
       Error(ErrorKind::kDenied, "credential_process printed keys that have expired"));
 }
 
-void KeyCache::Renew(int64_t now) {
+bool KeyCache::HaveExpired(const S3Settings& settings, int64_t now) {
+  if (settings.credential_process.empty()) return false;
+  const std::scoped_lock lock(mutex_);
+  RenewIfDue(settings.credential_process, now);
+  return keys_ && now >= keys_->expires.value_or(kNever);
+}
+
+void KeyCache::RenewIfDue(const std::string& command, int64_t now) {
+  if (std::exchange(command_, command) != command) {
+    keys_.reset();
+    renew_at_ = 0;
+  }
+  if (now < renew_at_ && now >= renewed_at_ - kSetBackSeconds) return;
+  renewed_at_ = now;
   try {
     keys_ = issue_(command_);
     failure_.reset();

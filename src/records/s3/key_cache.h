@@ -26,17 +26,21 @@ class KeyCache {
   // that it throws the failure.
   S3Credentials KeysFor(const S3Settings& settings, int64_t now);
 
+  // Whether there are keys, and KeysFor withholds them because their time is up.
+  bool HaveExpired(const S3Settings& settings, int64_t now);
+
   // Has keys renewed that the service says have expired, whatever our clock says.
   void NoteRefused(const S3Credentials& credentials);
 
  private:
-  void Renew(int64_t now);
+  void RenewIfDue(const std::string& command, int64_t now);
 
   Issuer issue_;
   std::mutex mutex_;
   std::string command_;
   std::optional<IssuedKeys> keys_;
   std::optional<Error> failure_;  // Of the last run.
+  int64_t renewed_at_ = 0;
   int64_t renew_at_ = 0;
 };
 

@@ -157,6 +157,14 @@ TEST_F(KeyCacheTest, OldKeysServeWhileRenewingFails) {
   EXPECT_EQ(KeyAt(3601), "3601");
 }
 
+TEST_F(KeyCacheTest, RenewsAfterTheClockWasSetBack) {
+  fails_ = true;
+  EXPECT_THROW(KeyAt(7200), Error);
+  fails_ = false;
+  EXPECT_EQ(KeyAt(100), "100");
+  EXPECT_EQ(KeyAt(99), "100");
+}
+
 class SettingsTest : public testing::Test {
  protected:
   void SetUp() override {
