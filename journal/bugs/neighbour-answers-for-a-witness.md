@@ -6,7 +6,7 @@
 
 **Cause.** Any worker could record for its machine, and any could answer for it.
 
-**Fix.** A restore waits for each listed worker, unless a new one on its machine has taken its place.
+**Fix.** A restore waits for each listed worker, unless a new one on its machine has [taken its place](new-worker-answers-for-a-witness.md).
 
 **Test.** `test_a_restore_waits_for_each_worker_of_a_machine`.
 

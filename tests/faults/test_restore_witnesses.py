@@ -301,6 +301,46 @@ def test_a_restore_waits_for_each_worker_of_a_machine(make_nodes, tmp_path):
     assert "token" in nodes.fail("jobs", env=nodes.environment | {"ESHUF_TOKEN": token})
 
 
+@pytest.mark.parametrize("other", ["new", "drained"])
+def test_no_other_worker_of_its_machine_speaks_for_an_absent_one(make_nodes, tmp_path, other):
+    def start_workers(*indexes):
+        for index in indexes:
+            port = f"--port={7400 + 20 * index}"
+            nodes.launch(index, "--listen", nodes.host(1), port, "--machine=m")
+
+    def stop(*indexes):
+        for index in indexes:
+            nodes.running[index].terminate()
+            nodes.running[index].wait()
+
+    knowing, unaware, third = 1, 2, 3
+    nodes = make_nodes(1)
+    nodes.hosts = [f"{nodes.hosts[0]}:7400"]  # The workers' nodes have other ports.
+    nodes.launch(0, "--workers=0")
+    start_workers(knowing, unaware)
+    nodes.await_workers(2)
+    token = nodes.json("team", "add", "a")["token"]
+    if other == "drained":
+        start_workers(third)
+        nodes.await_workers(3)
+        nodes.run("drain", f"{nodes.host(1)}:7460-worker-0", "--wait")
+        stop(third)
+    nodes.run("backup", tmp_path / "backup")
+    stop(unaware)
+    nodes.run("team", "revoke", "a", token)
+    stop(0, knowing)
+    shutil.rmtree(tmp_path / "n0/etcd-0")
+    nodes.launch(0, "--workers=0")
+    start_workers(unaware, third)
+    nodes.await_workers(2)
+    with nodes.start("restore", tmp_path / "backup") as restore:
+        assert b"must answer" in restore.stderr.readline()
+        start_workers(knowing)
+        restore.communicate()
+    assert restore.returncode == 0
+    assert "token" in nodes.fail("jobs", env=nodes.environment | {"ESHUF_TOKEN": token})
+
+
 def test_most_machines_serve_a_restore_that_is_given_their_number(start_cluster, tmp_path):
     cluster = start_cluster(workers=3, coordinators=1)
     add_team(cluster, "a")

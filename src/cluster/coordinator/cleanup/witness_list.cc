@@ -48,6 +48,7 @@ Task<pb::Register> Present(Roster& roster) {
     if (member->duty == Duty::kDrained) continue;
     pb::Register::Worker& worker = *present.add_workers();
     worker.set_id(member->id());
+    worker.set_name(name);
     worker.set_machine(member->machine());
   }
   co_return present;
@@ -65,7 +66,8 @@ FormerCluster ClusterOf(const pb::Register& workers) {
 struct Keeper {
   uint64_t incarnation = 0;
   pb::Peer peer;
-  std::string machine;  // Of a worker.
+  std::string name;  // Of a worker, as is the next.
+  std::string machine;
   std::optional<pb::KeptWitnesses> answer;
 
   [[nodiscard]] WorkerId worker() const { return WorkerId(peer.id()); }
@@ -88,6 +90,7 @@ Task<std::vector<Keeper>> LiveKeepers(CoordinatorContext& coordinator) {
     if (!member.live) continue;
     keepers.push_back({.incarnation = member.heartbeat.incarnation(),
                        .peer = member.peer(),
+                       .name = member.name(),
                        .machine = member.machine()});
   }
   co_return keepers;
@@ -179,16 +182,21 @@ void RequireMostOfList(const pb::Witnesses& list, const MachineOfWorker& heard,
   RequireMostMachines(counted, former);
 }
 
-// Any one worker may have recorded for its machine. A new one there has taken another's place.
-std::set<std::string> MachinesWithAbsentees(const MachineOfWorker& listed,
-                                            const MachineOfWorker& heard) {
-  std::multiset<std::string> new_on;
-  for (const auto& [worker, machine] : heard) {
-    if (!listed.contains(worker)) new_on.insert(machine);
+// Any one worker may have recorded for its machine. Its disk counts as lost only if a new worker
+// there has taken its name.
+pb::Register Absentees(const pb::Register& list, const MachineOfWorker& heard,
+                       const MachineOfWorker& staying, const std::vector<Keeper>& keepers) {
+  const MachineOfWorker listed = Listed(list);
+  std::set<std::pair<std::string, std::string>> taken;
+  for (const Keeper& keeper : keepers) {
+    if (staying.contains(keeper.worker()) && !listed.contains(keeper.worker())) {
+      taken.emplace(keeper.machine, keeper.name);
+    }
   }
-  std::set<std::string> absent;
-  for (const auto& [worker, machine] : listed) {
-    if (!heard.contains(worker) && new_on.extract(machine).empty()) absent.insert(machine);
+  pb::Register absent;
+  for (const pb::Register::Worker& worker : list.workers()) {
+    if (heard.contains(WorkerId(worker.id()))) continue;
+    if (!taken.contains({worker.machine(), worker.name()})) *absent.add_workers() = worker;
   }
   return absent;
 }
@@ -196,24 +204,23 @@ std::set<std::string> MachinesWithAbsentees(const MachineOfWorker& listed,
 // A machine does not know that it was given up while it was cut off, or that its disk is an old
 // one. The operator's count stands in for the absent, unless it shows that some who answer have
 // left.
-void RequireWholeList(const pb::Witnesses& list, const MachineOfWorker& heard,
+void RequireWholeList(const pb::Witnesses& list, const pb::Register& absent,
                       const MachineOfWorker& staying, const FormerCluster& former) {
   const MachineOfWorker listed = Listed(list.present());
-  const std::set<std::string> absent = MachinesWithAbsentees(listed, heard);
-  if (absent.empty()) return;
+  if (absent.workers().empty()) return;
   if (!former.recounted) {
     throw Error(ErrorKind::kUnavailable,
-                "{} more machine(s) of {}, such as {}, must answer, since they alone may know what "
+                "{} more worker(s) of {}, such as {}, must answer, since they alone may know what "
                 "ended after the backup. If you cannot start them, stop all machines that were "
                 "drained or forgotten, and give the number of the rest, on or off, with --machines",
-                absent.size(), MachinesOf(listed).size(), *absent.begin());
+                absent.workers_size(), listed.size(), absent.workers(0).name());
   }
   const size_t members = MachinesAmong(listed, staying).size();
   if (members <= former.machines) return;
   throw Error(ErrorKind::kUnavailable,
-              "{} more machine(s), such as {}, must answer, since {} take themselves for members, "
-              "and --machines counts only {}. Or stop those that have left",
-              absent.size(), *absent.begin(), members, former.machines);
+              "{} more worker(s), such as {}, must answer, since {} machines take themselves for "
+              "members, and --machines counts only {}. Or stop those that have left",
+              absent.workers_size(), absent.workers(0).name(), members, former.machines);
 }
 
 }  // namespace
@@ -293,7 +300,9 @@ Task<> HearWitnesses(CoordinatorContext& coordinator, const std::set<WorkerId>& 
   RequireMostMachines(heard, backup);
   if (former.provisional) co_return;
   for (const auto& [bytes, list] : lists) RequireMostOfList(list, heard, staying, former);
-  for (const auto& [bytes, list] : lists) RequireWholeList(list, heard, staying, former);
+  for (const auto& [bytes, list] : lists) {
+    RequireWholeList(list, Absentees(list.present(), heard, staying, keepers), staying, former);
+  }
 }
 
 Task<std::map<WorkerId, size_t>> CountListings(CoordinatorContext& coordinator) {
