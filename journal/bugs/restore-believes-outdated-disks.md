@@ -17,4 +17,4 @@ lost or as old as theirs. A restore revived the token.
 **What failed.** The first fix believed any process that had run ever since it was told its list. One that was only cut off or paused has. It also believed most of the coordinators that it heard, but one alone can drain.
 The second let most machines do if all coordinators had kept their folders, which [an old disk](old-disk-witnesses-a-restore.md) got past.
 
-**What no restore can see.** If all machines of an earlier list were given up, and only those are started, they are a whole cluster in which nobody has heard of another. The only cure is never to confirm anything again after such a loss.
+**[What no restore can see](restore-on-none-but-replaced-machines.md).** If all machines of an earlier list were given up, and only those are started, they are a whole cluster in which nobody has heard of another. The only cure is never to confirm anything again after such a loss.

@@ -1,19 +1,26 @@
 """Open bugs of what follows a restore."""
 
 from open_bugs import open_bug, the_bug
-from restoring import lose_metadata
+from restoring import lose_metadata_while_off
 
-from harness import add_team, write_records
+from harness import add_team
 
 
-@open_bug("a root that is replaced counts as withdrawn, and the backup lacks the wider one")
-def test_a_team_keeps_a_root_that_was_widened_after_the_backup(start_cluster, tmp_path):
-    cluster, file = start_cluster(), write_records(tmp_path / "all/web/a.txt", [b"a\n"])
-    team = add_team(cluster, "vision")
-    cluster.run("team", "set", "vision", "--root", tmp_path / "all/web")
+@open_bug("the disks that answer are just as they would be if nothing had followed the backup")
+def test_a_restore_on_none_but_replaced_machines_revives_no_token(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=1)
+    team = add_team(cluster, "a")
     cluster.run("backup", tmp_path / "backup")
-    cluster.run("team", "set", "vision", "--root", tmp_path / "all")
-    lose_metadata(cluster)
-    cluster.run("restore", tmp_path / "backup")
+    cluster.workers[0].pause()
+    cluster.flags = ["--workers=2"]
+    cluster.up()
+    cluster.workers[0].kill()
+    cluster.run("drain", "worker-0")
+    cluster.run("team", "revoke", "a", team.token)
+    cluster.coordinators[0].wipe()
+    lose_metadata_while_off(cluster, cluster.workers[1:])
+    cluster.attempt("restore", tmp_path / "backup")
+    status = team.request("GET", "/v1/jobs").status
+    cluster.workers[1].resume()
     with the_bug():
-        team.run("dataset", "add", "web", file, "--in-place")
+        assert status == 401

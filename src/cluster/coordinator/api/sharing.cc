@@ -12,9 +12,16 @@
 namespace eshuf {
 namespace {
 
-Task<> SettleUnsharing(CoordinatorContext& coordinator) {
+std::string KeyOf(const pb::DatasetRecord& one) { return keys::Of(keys::kDatasets, one.id()); }
+std::string KeyOf(const pb::JobRecord& job) { return keys::Of(keys::kJobs, job.team(), job.id()); }
+
+template <typename Table>
+Task<> SettleUnsharing(Table& table, CoordinatorContext& coordinator, const ApiCall& call) {
   co_await FailWithdrawnJobs(coordinator);
-  co_await ExchangeRevocations(coordinator);
+  auto thing = co_await Try(table.Find(call.caller, call.arguments[0]));
+  if (thing.Is(ErrorKind::kNotFound)) co_return co_await ExchangeRevocations(coordinator);
+  call.caller.MustOwn(thing.value().record);
+  co_await ConfirmWithdrawal(coordinator, KeyOf(thing.value().record), call.arguments[1]);
 }
 
 // `table` is the catalog's datasets or jobs.
@@ -24,7 +31,7 @@ Task<HttpResponse> SetSharing(Table& table, CoordinatorContext& coordinator, con
   const std::string& team = call.arguments[1];
   const bool share = call.request.method == "PUT";
   if (auto earlier = co_await EarlierAnswer(coordinator.catalog.meta, call)) {
-    if (!share) co_await SettleUnsharing(coordinator);
+    if (!share) co_await SettleUnsharing(table, coordinator, call);
     co_return JsonResponse(*earlier);
   }
   for (;;) {
@@ -38,13 +45,17 @@ Task<HttpResponse> SetSharing(Table& table, CoordinatorContext& coordinator, con
     }
     MetaTransaction ended =
         SetGrants(thing.record, {readers.begin(), readers.end()}, coordinator.host.Random());
-    if (share) ended = co_await teams.BeginGift(team, std::move(ended));
+    if (share) {
+      co_await teams.table().Refresh();
+      PassSweeps(thing.record, teams.table().revoked());
+      ended = co_await teams.BeginGift(team, std::move(ended));
+    }
     const nlohmann::json answer{{"shared_with", readers}};
     ended = WithAnswer(call, answer, std::move(ended));
     const Event event =
         kEventOf(call.actor(), thing.record, share ? "shared" : "unshared", "with " + team);
     if (!co_await table.Replace(thing, coordinator.catalog.events.Note(event, ended))) continue;
-    if (!share) co_await SettleUnsharing(coordinator);
+    if (!share) co_await SettleUnsharing(table, coordinator, call);
     co_return JsonResponse(answer);
   }
 }

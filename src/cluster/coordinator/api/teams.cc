@@ -149,20 +149,25 @@ Task<HttpResponse> Add(CoordinatorContext& coordinator, const ApiCall& call) {
 }
 
 // Returns once no coordinator accepts what was revoked, and no restore can bring it back.
-Task<> SettleRevocations(CoordinatorContext& coordinator) {
+Task<> Settle(CoordinatorContext& coordinator, Task<> confirmation) {
   const Instant forgotten = coordinator.host.Now() + kTrustFor;
   co_await FailWithdrawnJobs(coordinator);
-  const Result<> recorded = co_await Try(ExchangeRevocations(coordinator));
+  const Result<> recorded = co_await Try(std::move(confirmation));
   co_await coordinator.host.Sleep(forgotten - coordinator.host.Now());
   recorded.ThrowIfFailed();
+}
+
+Task<> SettleRevocations(CoordinatorContext& coordinator) {
+  return Settle(coordinator, ExchangeRevocations(coordinator));
 }
 
 Task<HttpResponse> Change(CoordinatorContext& coordinator, const ApiCall& call) {
   const nlohmann::json body = call.Json();
   // A repeated request cannot tell whether an earlier one withdrew a root.
   const auto settle = [&] {
-    return body.contains("roots") ? SettleRevocations(coordinator)
-                                  : coordinator.host.Sleep(kTrustFor);
+    if (!body.contains("roots")) return coordinator.host.Sleep(kTrustFor);
+    const std::string& name = call.arguments[0];
+    return Settle(coordinator, ConfirmWithdrawal(coordinator, keys::Of(keys::kTeams, name), name));
   };
   if (auto earlier = co_await EarlierAnswer(coordinator.catalog.meta, call)) {
     co_await settle();
@@ -171,6 +176,8 @@ Task<HttpResponse> Change(CoordinatorContext& coordinator, const ApiCall& call) 
   for (;;) {
     StoredTeam team = co_await coordinator.catalog.teams.Get(call.arguments[0]);
     const MetaTransaction ended = co_await ApplySettings(body, team.record, coordinator.host);
+    co_await coordinator.catalog.teams.table().Refresh();
+    PassSweeps(team.record, coordinator.catalog.teams.table().revoked());
     const MetaTransaction note = NoteTeam(coordinator, call, "team.changed", team.record, ended);
     if (!co_await coordinator.catalog.teams.Put(team,
                                                 WithAnswer(call, Describe(team.record), note)))

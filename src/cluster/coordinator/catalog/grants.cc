@@ -1,16 +1,21 @@
 #include "cluster/coordinator/catalog/grants.h"
 
+#include <map>
 #include <type_traits>
 #include <utility>
 
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/teams.h"
 #include "cluster/coordinator/catalog/withheld.h"
+#include "cluster/protocol/roots.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
 
 namespace eshuf {
 namespace {
+
+template <typename Record>
+constexpr bool kHasRoots = std::is_same_v<std::remove_cvref_t<Record>, pb::TeamRecord>;
 
 auto& NamesIn(pb::TeamRecord& team) { return *team.mutable_roots(); }
 auto& NamesIn(auto& shared) { return *shared.mutable_shared_with(); }
@@ -18,9 +23,54 @@ auto& NamesIn(auto& shared) { return *shared.mutable_shared_with(); }
 std::string SubjectOf(const pb::TeamRecord& team) { return "root:" + team.name(); }
 std::string SubjectOf(const auto& shared) { return "share:" + IdText(shared.id()); }
 
-std::string HashOf(const auto& record, const std::string& name) {
-  const std::string id = IdText(GrantId(record, name));
-  return Hex(Sha256(fmt::format("{}:{}:{}", SubjectOf(record), id, name)));
+// With those that are not listed.
+std::map<std::string, pb::Grant> GrantsIn(auto& record) {
+  std::map<std::string, pb::Grant> grants;
+  for (const std::string& name : NamesIn(record)) grants[name].set_name(name);
+  for (const pb::Grant& grant : record.grants()) grants[grant.name()] = grant;
+  return grants;
+}
+
+std::string HashOf(const auto& record, const pb::Grant& grant) {
+  return Hex(Sha256(fmt::format("{}:{}:{}", SubjectOf(record), IdText(grant.id()), grant.name())));
+}
+
+// One sweep is for all roots of a team.
+std::string HashOfSweep(const pb::TeamRecord& team, const std::string& /*root*/, uint32_t number) {
+  return Hex(Sha256(fmt::format("root-sweep:{}:{}:{}", team.name(), IdText(team.id()), number)));
+}
+
+std::string HashOfSweep(const auto& shared, const std::string& team, uint32_t number) {
+  return Hex(Sha256(fmt::format("share-sweep:{}:{}:{}", IdText(shared.id()), team, number)));
+}
+
+std::string HashOfSparing(std::string_view sweep, std::string_view root) {
+  return Hex(Sha256(fmt::format("spared:{}:{}", sweep, root)));
+}
+
+// Whether the sweep names this root, or one that holds it.
+bool Spares(std::string_view sweep, std::string_view root, const std::set<std::string>& revoked) {
+  for (size_t size = root.size(); size > 0; --size) {
+    const bool is_folder = size == root.size() || size == 1 || root[size] == '/';
+    if (is_folder && revoked.contains(HashOfSparing(sweep, root.substr(0, size)))) return true;
+  }
+  return false;
+}
+
+uint32_t CountSweeps(const auto& record, const std::string& name,
+                     const std::set<std::string>& revoked) {
+  uint32_t count = 0;
+  while (revoked.contains(HashOfSweep(record, name, count))) ++count;
+  return count;
+}
+
+bool HasEnded(const auto& record, const pb::Grant& grant, const std::set<std::string>& revoked) {
+  if (revoked.contains(HashOf(record, grant))) return true;
+  for (uint32_t number = grant.sweeps();; ++number) {
+    const std::string sweep = HashOfSweep(record, grant.name(), number);
+    if (!revoked.contains(sweep)) return false;
+    if (!kHasRoots<decltype(record)> || !Spares(sweep, grant.name(), revoked)) return true;
+  }
 }
 
 // What `use` says of the entry's record, or false if it has none that can hold grants.
@@ -37,19 +87,21 @@ bool WithRecord(std::string_view key, const std::string& value, const auto& use)
 
 template <typename Record>
 MetaTransaction SetGrants(Record& record, const std::vector<std::string>& names, uint64_t random) {
-  const std::set<std::string> before(NamesIn(record).begin(), NamesIn(record).end());
+  std::map<std::string, pb::Grant> grants = GrantsIn(record);
   const std::set<std::string> after(names.begin(), names.end());
-  MetaTransaction revocations;
-  for (const std::string& name : before) {
-    if (!after.contains(name)) revocations.puts.push_back(Revocation(HashOf(record, name)));
-  }
-  std::vector<pb::Grant> grants;
   for (const std::string& name : after) {
-    pb::Grant& grant = grants.emplace_back();
-    grant.set_name(name);
-    grant.set_id(before.contains(name) ? GrantId(record, name) : random | 1);
+    if (!grants.contains(name)) grants[name].set_id(random | 1);
   }
-  record.mutable_grants()->Assign(grants.begin(), grants.end());
+  MetaTransaction revocations;
+  record.clear_grants();
+  for (auto& [name, grant] : grants) {
+    grant.set_name(name);
+    if (after.contains(name) || (kHasRoots<Record> && IsUnderAny(name, names))) {
+      *record.add_grants() = grant;
+    } else {
+      revocations.puts.push_back(Revocation(HashOf(record, grant)));
+    }
+  }
   NamesIn(record).Assign(names.begin(), names.end());
   return revocations;
 }
@@ -58,14 +110,50 @@ template MetaTransaction SetGrants(pb::DatasetRecord&, const std::vector<std::st
 template MetaTransaction SetGrants(pb::JobRecord&, const std::vector<std::string>&, uint64_t);
 template MetaTransaction SetGrants(pb::TeamRecord&, const std::vector<std::string>&, uint64_t);
 
+template <typename Record>
+void PassSweeps(Record& record, const std::set<std::string>& revoked) {
+  for (pb::Grant& grant : *record.mutable_grants()) {
+    grant.set_sweeps(CountSweeps(record, grant.name(), revoked));
+  }
+}
+
+template void PassSweeps(pb::DatasetRecord&, const std::set<std::string>&);
+template void PassSweeps(pb::JobRecord&, const std::set<std::string>&);
+template void PassSweeps(pb::TeamRecord&, const std::set<std::string>&);
+
+// It writes the entry again, so that a grant that is given meanwhile passes this sweep too.
+std::optional<MetaTransaction> NextSweep(const MetaEntry& entry, const std::string& team,
+                                         const std::set<std::string>& revoked) {
+  MetaTransaction change{.conditions = {{entry.key, entry.revision}}};
+  const bool is_due = WithRecord(entry.key, entry.value, [&](auto& record) {
+    const std::set<std::string> names(NamesIn(record).begin(), NamesIn(record).end());
+    const uint32_t number = CountSweeps(record, team, revoked);
+    const std::string sweep = HashOfSweep(record, team, number);
+    if constexpr (kHasRoots<decltype(record)>) {
+      for (const auto& root : names) change.puts.push_back(Revocation(HashOfSparing(sweep, root)));
+      for (pb::Grant& grant : *record.mutable_grants()) grant.set_sweeps(number + 1);
+    } else if (names.contains(team)) {
+      return false;
+    }
+    change.puts.push_back(Revocation(sweep));
+    change.puts.push_back({entry.key, Encode(record)});
+    return true;
+  });
+  return is_due ? std::optional(std::move(change)) : std::nullopt;
+}
+
 bool ApplyRevocations(std::string_view key, std::string& value,
                       const std::set<std::string>& revoked) {
   return WithRecord(key, value, [&](auto& record) {
     std::vector<std::string> names(NamesIn(record).begin(), NamesIn(record).end());
-    const auto has_ended = [&](const std::string& name) {
-      return revoked.contains(HashOf(record, name));
-    };
-    bool changed = std::erase_if(names, has_ended) != 0;
+    bool changed = false;
+    for (const auto& [name, grant] : GrantsIn(record)) {
+      if (!HasEnded(record, grant, revoked)) continue;
+      std::erase(names, name);
+      auto& listed = *record.mutable_grants();
+      listed.erase(std::ranges::remove(listed, name, &pb::Grant::name).begin(), listed.end());
+      changed = true;
+    }
     if constexpr (std::is_same_v<decltype(record), pb::DatasetRecord&>) {
       if (WithholdIfRemoved(record, revoked)) {
         names.clear();
@@ -73,6 +161,7 @@ bool ApplyRevocations(std::string_view key, std::string& value,
       }
     }
     if (!changed) return false;
+    NamesIn(record).Assign(names.begin(), names.end());  // Or a root that holds one would keep it.
     SetGrants(record, names, 0);
     value = Encode(record);
     return true;

@@ -94,7 +94,11 @@ Task<> Learn(CoordinatorContext& coordinator, std::set<std::string> news) {
   co_await teams.table().Refresh();  // Another coordinator may just have told the workers.
   std::erase_if(news, [&](const auto& hash) { return teams.table().revoked().contains(hash); });
   // First, since they are news only once.
-  if (!news.empty()) co_await ApplyRevocations(coordinator.catalog.unfenced, news);
+  if (!news.empty()) {
+    std::set<std::string> all = teams.table().revoked();  // A sweep is read with those before it.
+    all.insert(news.begin(), news.end());
+    co_await ApplyRevocations(coordinator.catalog.unfenced, all);
+  }
   co_await teams.MarkRevoked({news.begin(), news.end()});
 }
 
@@ -142,6 +146,25 @@ Task<> ConfirmIfBackedUp(CoordinatorContext& coordinator, std::string_view outco
 
 Task<> ExchangeRevocations(CoordinatorContext& coordinator) {
   return Confirm(coordinator, Ending::kWithdrawal, "the access has ended");
+}
+
+// A backup may have a sweep that no worker heard of, whose number is then used again. But a sweep
+// is stored only once those before it are confirmed, so the second one here is later than any.
+Task<> ConfirmWithdrawal(CoordinatorContext& coordinator, std::string key, std::string team) {
+  MetaStore& meta = coordinator.catalog.meta;
+  TokenTable& table = coordinator.catalog.teams.table();
+  int sweeps_due = co_await meta.Get(keys::Of(keys::kLastRestore)) ? 2 : 0;
+  while (true) {
+    std::optional<MetaTransaction> sweep;
+    if (sweeps_due > 0) {
+      const std::optional<MetaEntry> entry = co_await meta.Get(key);
+      co_await table.Refresh();
+      if (entry) sweep = NextSweep(*entry, team, table.revoked());
+    }
+    co_await ExchangeRevocations(coordinator);
+    if (!sweep) co_return;
+    if (co_await meta.Commit(*std::move(sweep))) --sweeps_due;
+  }
 }
 
 Task<bool> MayHaveBackup(MetaStore& meta) {

@@ -12,6 +12,10 @@ namespace eshuf {
 // content with those that then have the whole list.
 Task<> ExchangeRevocations(CoordinatorContext& coordinator);
 
+// As ExchangeRevocations, for a request that has set the roots of the team under `key`, or has
+// unshared the dataset or job there with `team`. It also ends what only a newer backup has.
+Task<> ConfirmWithdrawal(CoordinatorContext& coordinator, std::string key, std::string team);
+
 // False only if this metadata has never been backed up, so that no restore can undo anything.
 Task<bool> MayHaveBackup(MetaStore& meta);
 
