@@ -48,3 +48,15 @@ the manual says, and 0.4.0 resumes those wrongly too. Two are now refused, and o
 
 The package did not come out smaller, as was hoped: it follows more set-ups, and refuses more. It still reads the call stack for refusals, but for
 public classes and modules, and not for the names of private functions. It reads two private names of torchdata, and tensors' `_version`.
+
+## Refusals that were tried for the open bugs
+
+Each was built, and run against the tests of loaders and passes. Each ended its expected failure, but a sound program makes the same calls, so none was kept.
+
+| open bug | refusal | the sound program that it refuses |
+|---|---|---|
+| An empty second pass | Of a state from after a loop's end, in `epochs` too | The manual's loop, if it saves after each epoch |
+| A look at an empty rest | Of the loop after an empty one | Any run over a folder that resumes from its last batch, and makes another pass |
+| A preview after a load | Of the next loop, over a folder and without numbers too | A resumed run that cuts its passes short |
+| A look whose iterator is kept | Of a save at a loop's first batch after a longer loop | A run that cuts its passes short, and saves at every step |
+| A run that ends after saving a look | Of every state from a loop of one batch | A run that was stopped after its first step |

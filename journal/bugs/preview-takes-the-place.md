@@ -20,6 +20,9 @@ until it has made its steps, and then saves. Both are exact by the manual of 0.4
 All of these read with the training loader or its dataset. Of the 720 with a dataset and loader of their own, none is wrong, and none that was exact is refused. The 74 evaluate or look after a
 resume at the end of a pass, which makes the calls of a look and then training, or keep two stateful loaders on one dataset. They are in the changelog.
 
+**Second fix.** `set_epoch`, a loop, a preview and a save still gave the preview's place. That save is now refused if the last loop had no `set_epoch` of its own and came less far than an earlier one.
+It costs a run that numbers its first pass alone, and saves only after it has left a later one. Without numbers the same rule would refuse every run that cuts its passes short and stops within one.
+
 **Test.** Those named `test_a_preview_*` in `tests/trainers/test_saved_looks.py`, and in `tests/open/test_open_loaders.py` for what is left.
 
 **Cost.** A resumed run is refused if it leaves such a pass without having saved, and then evaluates with its training loader.

@@ -44,6 +44,10 @@ LOOK_AFTER_A_LOOP = (
     f"resume would repeat the pass: {_OWN_LOADER}. If it trained, save before you leave the loop, "
     f"or {_NUMBER_THE_PASSES}"
 )
+_PREVIEW_AFTER_A_LOOP = (
+    "the state would be that of a further, shorter loop in a numbered pass, and if that was a "
+    f"preview, a resume would repeat the pass: {_OWN_LOADER}, or {_NUMBER_THE_PASSES}"
+)
 _LOADED_A_LOOK = (
     "the loaded state was saved after a loop of one batch, and this run makes such a loop too, so "
     f"that batch may not have been trained on: resume from another checkpoint, and {_OWN_LOADER}"
@@ -67,6 +71,7 @@ class Cursor:
     pass_number: int | None = None
     is_saved: bool = False
     is_second: bool = False  # It began after its epoch was saved as done, so it must not train.
+    is_further: bool = False  # Its pass has a number, which `set_epoch` gave to an earlier loop.
     resumes_pass: bool = False  # From a loaded place, in a pass that is known as one.
     took_rest: bool = False  # One batch used a loaded place up, and it was not asked for more.
     fault: str | None = None  # Why it may not go on.
@@ -162,6 +167,9 @@ class Position:
             raise RuntimeError(_SECOND_PASS)
         if place.may_be_look and place.consumed < self._furthest:
             raise RuntimeError(LOOK_AFTER_A_LOOP)
+        is_left = latest.given > 1 and not self.open_loops
+        if is_left and latest.is_further and place.consumed < self._furthest:
+            raise RuntimeError(_PREVIEW_AFTER_A_LOOP)
         trains = latest.given > 1 and latest in self.open_loops
         rivals = [each for each in self._other_loops() if each.consumed != place.consumed]
         if not trains and any(each.given > 1 for each in rivals):
@@ -252,6 +260,7 @@ class Position:
         start = cursor.consumed = self._begin() if cursor.consumed is None else cursor.consumed
         cursor.pass_number = self._place.pass_number
         cursor.is_second = self._is_numbered_by_epoch() and self._passes.is_done
+        cursor.is_further = cursor.pass_number is not None and not self.pass_is_coming
         is_one_pass = cursor.pass_number is not None or self._is_numbered_by_epoch()
         is_alone = not (self.open_loops or self.kept_by_trainer)
         cursor.resumes_pass = is_one_pass and start > 0 and is_alone

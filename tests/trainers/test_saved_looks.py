@@ -93,6 +93,29 @@ def test_a_preview_of_a_loaded_state_does_not_make_its_pass_come_again(epochs, n
         take(loader)
 
 
+@pytest.mark.parametrize(("trained", "is_within"), [(None, False), (7, False), (7, True)])
+def test_a_preview_after_a_longer_loop_of_a_numbered_pass_is_not_saved(make, trained, is_within):
+    (loader := make()).set_epoch(0)
+    take(loop := iter(loader), trained)
+    if not is_within:
+        del loop
+    take(loader, 2)
+    loop = None
+    with pytest.raises(RuntimeError, match="would repeat the pass"):
+        loader.state_dict()
+    assert len([loader.state_dict() for _ in loader]) == 10
+
+
+@pytest.mark.parametrize("given", [[0, 1], [0, 0], [None, None]], ids=str)
+def test_a_shorter_pass_after_a_longer_one_is_saved(make, given):
+    loader = make()
+    for number, count in zip(given, [7, 2], strict=True):
+        if number is not None:
+            loader.set_epoch(number)
+        take(loader, count)
+    assert loader.state_dict()["consumed"] == 20
+
+
 def test_a_preview_within_the_last_step_does_not_outlast_its_loop(make):
     for _ in (loader := make()):
         take(loader, 2)
