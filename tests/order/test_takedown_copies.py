@@ -31,7 +31,7 @@ def test_a_copy_elsewhere_brings_no_excluded_record_back(cluster, tmp_path, afte
     parts = write_parts(tmp_path / "scratch", "web", first=int(how == "changed"))
     inputs = parts if how == "divided" else [tmp_path / "scratch"]
     said = cluster.fail("shuffle", tmp_path / "code", *inputs, *after)
-    assert "has used or excluded some of" in said
+    assert "that no input equals" in said
     assert str(inputs[-1]) in said
 
 
@@ -58,4 +58,33 @@ def test_a_divided_copy_repeats_no_used_record(cluster, name, tmp_path):
     job = cluster.shuffle(name, "--seed=1", "--repeat=0.5")
     parts = write_parts(tmp_path / "scratch", "web")
     flags = "--seed=1", "--epoch=1", "--after", job, "-o", tmp_path / "out"
-    assert "has used or excluded some of" in cluster.fail("shuffle", *parts, *flags)
+    assert "that no input equals" in cluster.fail("shuffle", *parts, *flags)
+
+
+def test_a_divided_copy_gives_no_held_out_record(cluster, name, tmp_path):
+    write_parts(tmp_path / "web", "web")
+    cluster.run("dataset", "add", name, tmp_path / "web")
+    job = cluster.shuffle(name, "--seed=1", "--holdout=0.1", "--holdout-by=position")
+    parts = write_parts(tmp_path / "scratch", "web")
+    flags = "--seed=1", "--epoch=1", "--after", job, "-o", tmp_path / "out"
+    assert "that no input equals" in cluster.fail("shuffle", *parts, *flags)
+
+
+def test_the_refusal_names_all_that_the_flag_would_cover(cluster, name, tmp_path):
+    names = [f"{name}-{each}" for each in ("code", "web", "twin")]
+    for dataset, word in zip(names, ["code", "web", "web"], strict=True):
+        write_parts(tmp_path / dataset, word)
+        cluster.run("dataset", "add", dataset, tmp_path / dataset)
+    job = cluster.shuffle(*names, "--seed=1", "--repeat=0.5,0.5,0.5")
+    unknown = *write_parts(tmp_path / "scratch", "web"), *write_parts(tmp_path / "maths", "maths")
+    flags = "--seed=1", "--epoch=1", "--after", job, "-o", tmp_path / "out"
+    said = cluster.fail("shuffle", tmp_path / names[1], *unknown, *flags)
+    assert all(str(each) in said for each in [names[0], names[2], *unknown]), said
+
+
+def test_a_new_source_may_have_the_file_names_of_a_deleted_one(cluster, tmp_path, after):
+    (tmp_path / "books").mkdir()
+    for number, part in enumerate([*(tmp_path / "web").iterdir()]):
+        part.rename(tmp_path / "books" / part.name).write_text(f"book {number}\n")
+    cluster.run("shuffle", tmp_path / "books", *after, "--new-sources")
+    assert len([*open_folder(tmp_path / "out")]) == 2

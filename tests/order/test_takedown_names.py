@@ -35,7 +35,7 @@ def lines(word, count):
 
 def assert_out_or_refused(result, out):
     if result.returncode != 0:
-        assert "other records" in result.stderr
+        assert "has other records" in result.stderr
         return
     assert "web 3" not in (out / "shard-00000.txt").read_text().splitlines()
 
@@ -73,7 +73,11 @@ def test_a_folder_that_is_written_again_keeps_its_takedown(cluster, name, tmp_pa
     job = cluster.shuffle(name, "--seed", 1, "--exclude", tmp_path / "list")
     old.rename(old.with_name("part-0-b.txt")).write_text(lines("web", 101))
     after = "--seed=1", "--epoch=1", "--after", job, "-o", tmp_path / "out"
-    assert "other records" in cluster.fail("shuffle", f"{old.parent}/{glob}", *after)
+    shuffle = "shuffle", f"{old.parent}/{glob}", *after
+    if "-b" in glob:  # It covers none of the earlier paths.
+        assert "that no input equals" in cluster.fail(*shuffle)
+    else:
+        assert "has other records" in cluster.fail(*shuffle, "--new-sources")
 
 
 @pytest.mark.parametrize("glob", ["data/web/*.txt", "{}/l*/web/*.txt", "{}/data/**/web-*.txt"])
@@ -90,7 +94,7 @@ def test_a_glob_keeps_its_takedown_beside_another_source(cluster, name, tmp_path
     new = old.rename(old.with_name("web-b.txt"))
     cluster.run(*shuffle, "same", cwd=tmp_path)
     new.write_text(lines("web", 101))
-    assert "other records" in cluster.fail(*shuffle, "changed", cwd=tmp_path)
+    assert "has other records" in cluster.fail(*shuffle, "changed", "--new-sources", cwd=tmp_path)
 
 
 def test_a_glob_with_two_stars_can_be_a_new_source(cluster, name, tmp_path):

@@ -37,7 +37,7 @@ def test_a_source_that_was_loaded_again_is_refused(lab, between):
     lab.add(web=WEB, code=CODE, copy=WEB)
     job = lab.make(["web"], "--exclude", lab.listing([("web", 3)]))[0]
     if between:
-        job = lab.make([between], *after(job, 1), alone=["--new-sources"])[0]
+        job = lab.make([between], *after(job, 1), alone=["--new-sources"] * (between == "code"))[0]
         job = lab.make([between], *after(job, 2))[0]
     reload(lab, web=[*WEB, b"one more\n"])
     flags = [f"--seed={SEED}", *after(job, 3)]
@@ -69,10 +69,10 @@ def test_a_changed_file_is_refused_at_another_path(lab):
     job = lab.client.submit("web", seed=1, exclude=["web:3"]).name
     (lab.folder / "crawl.txt").unlink()
     (lab.folder / "moved").mkdir()
-    for name in "web.txt", "crawl.txt":
+    for name, cause in ("web.txt", "has other records"), ("crawl.txt", "that no input equals"):
         path = write_records(lab.folder / "moved" / name, [*WEB, b"one more\n"])
         error = lab.team.fail("shuffle", path, "-o", lab.folder / "x", "--seed=1", *after(job, 1))
-        assert "has other records" in error
+        assert cause in error
 
 
 def test_a_new_source_may_have_a_file_named_as_one_of_a_moved_source(lab):
@@ -93,6 +93,7 @@ def test_a_folder_that_cannot_tell_a_new_source_from_a_changed_one_is_refused(
     lab.make(["code"], *after(job, 1), alone=["--new-sources"])
     flags = ["-o", "out", f"--seed={SEED}", *after(lab.out, 2)]
     assert "but not its name" in lab.team.fail("shuffle", "code", "new", *flags, cwd=lab.folder)
+    lab.run("shuffle", "code", "new", "--dry-run", "--new-sources", *flags)
     lab.run("shuffle", "code", "new", "web", *flags)
     assert (WEB[3] in list(eshuf.open_folder(lab.folder / "out"))) == (not excluded)
 

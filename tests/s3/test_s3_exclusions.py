@@ -20,4 +20,4 @@ def test_an_object_of_a_prefix_that_is_written_again_keeps_its_takedown(
     bucket.put("in/part-b.txt", b"z\na\nb\nc\n")
     shuffle = "shuffle", bucket.url("in/part-b.txt"), "--seed=1", "--epoch=1", "--after", job, "-o"
     bucket.server.call("DELETE", f"/{bucket.name}/in/part-a.txt")
-    assert "other records" in s3_cluster.fail(*shuffle, tmp_path / "out")
+    assert "that no input equals" in s3_cluster.fail(*shuffle, tmp_path / "out")

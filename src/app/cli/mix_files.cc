@@ -21,7 +21,6 @@
 #include "records/files/storage.h"
 #include "records/order/exclusions.h"
 #include "records/output/output_reader.h"
-#include "records/s3/location.h"
 #include "runtime/io/environment.h"
 
 namespace eshuf {
@@ -98,11 +97,6 @@ std::optional<uint64_t> FindWithin(const Fingerprints& by_path, const std::strin
   return std::nullopt;
 }
 
-bool HasMoved(const std::string& file) {
-  std::error_code error;
-  return !IsS3Url(file) && !std::filesystem::exists(file, error);
-}
-
 void AddEarlierNames(const Fingerprints& names, pb::Mixture& mix) {
   for (const auto& [name, fingerprint] : names) {
     pb::Mixture::EarlierName& earlier = *mix.add_earlier_names();
@@ -113,17 +107,15 @@ void AddEarlierNames(const Fingerprints& names, pb::Mixture& mix) {
 
 // A job knows its sources as datasets, and here they are paths. An input stands for a dataset whose
 // files it has, or once had. The other datasets may have moved, so there `data/web.txt` stands for
-// `web`, and for one whose own `web.txt` is not on this machine.
+// `web`.
 void AddInputsAsNames(std::span<const std::string> names, const Inputs& inputs,
                       const Json& resting_files, Recipe& recipe) {
   Fingerprints by_path;
-  Fingerprints by_file_name;
   Fingerprints by_name;
   const auto add_files = [&](const std::vector<std::string>& files, uint64_t fingerprint) {
     for (const std::string& file : files) {
       by_path[file] = fingerprint;  // For a glob whose wildcard stands for a link.
       by_path[RealPathOf(file)] = fingerprint;
-      if (HasMoved(file)) by_file_name[LastOf(file)] = fingerprint;
     }
   };
   // If a resting source's files are unknown, any input may be that source, so it becomes nameless.
@@ -152,13 +144,6 @@ void AddInputsAsNames(std::span<const std::string> names, const Inputs& inputs,
       if (known && !placed.contains(*known)) named[name] = *known;
     }
   }
-  // Many datasets have a `part-00000`, so a file's name counts only for one that is still missing.
-  for (const auto& [name, fingerprint] : named) placed.insert(fingerprint);
-  for (const pb::InputFile& file : inputs.files) {
-    const auto known = by_file_name.find(LastOf(file.path()));
-    if (known != by_file_name.end() && !placed.contains(known->second))
-      found.emplace(names[file.source()], known->second);
-  }
   found.merge(named);
   AddEarlierNames(found, recipe.mix);
 }
@@ -171,6 +156,7 @@ void LookUpJob(const LocalShuffleOptions& next, const Inputs& inputs, EarlierEpo
   const Json recipe = get("recipe?resting_files=1");
   earlier.recipe = ParseRecipe(recipe);
   AddInputsAsNames(next.inputs, inputs, recipe.at("resting_files"), earlier.recipe);
+  earlier.names_differ = true;
   if (earlier.position) earlier.records = get("manifest").at("records");
   CheckCanFollow(earlier, next.seed, next.epoch);
   earlier.long_lists = cluster.Run(FetchLongLists(cluster.api(), earlier.job, earlier.recipe.mix));
@@ -248,7 +234,7 @@ void ReadMixFiles(const MixFiles& files, LocalShuffleOptions& options) {
   const auto excluded = files.exclude.empty() ? nullptr : std::make_shared<NumberSets>();
   const auto earlier =
       files.after ? std::make_shared<EarlierEpoch>(ParseAfter(*files.after)) : nullptr;
-  if (earlier) earlier->may_be_disguised = NamesJob(earlier->job) && !files.new_sources;
+  if (earlier) earlier->others_are_new = files.new_sources;
   mix.exclude = excluded;
   mix.after = earlier;
   // A list may be a pipe, so it is read only once the command will not be begun again.

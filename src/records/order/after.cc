@@ -1,5 +1,7 @@
 #include "records/order/after.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <boost/multiprecision/cpp_int.hpp>
 #include <list>
@@ -118,7 +120,11 @@ Names NamesOf(const pb::Mixture& mix) {
   return names;
 }
 
-bool HasHistory(const Source& source) { return OmitsAny(source) || source.start() % kBillion != 0; }
+// Whether the run knows any of its records by their places.
+bool HasHistory(const Source& source, const pb::Mixture& mix) {
+  return OmitsAny(source) || source.start() % kBillion != 0 ||
+         (HoldsOut(mix) && !mix.holdout_by_content());
+}
 
 // Starts and exclusions count records by their places, so they mean nothing in a changed source.
 void RefuseChangedSources(const EarlierEpoch& earlier, const pb::Mixture& mix) {
@@ -134,7 +140,7 @@ void RefuseChangedSources(const EarlierEpoch& earlier, const pb::Mixture& mix) {
   for (const Source& source : mix.sources()) named.insert(source.fingerprint());
   // Folders, and jobs of 0.4.0, do not name their resting sources.
   const auto nameless = std::ranges::find_if(before.resting(), [&](const Source& source) {
-    return HasHistory(source) && !named.contains(source.fingerprint());
+    return HasHistory(source, before) && !named.contains(source.fingerprint());
   });
   for (const Source& source : mix.sources()) {
     if (known.contains(source.fingerprint())) continue;
@@ -145,39 +151,41 @@ void RefuseChangedSources(const EarlierEpoch& earlier, const pb::Mixture& mix) {
                   "give it another name and exclude records by their new numbers",
                   source.name(), earlier.job);
     }
-    if (nameless == before.resting().end()) continue;
+    if (nameless == before.resting().end() || earlier.others_are_new) continue;
     throw Error(ErrorKind::kInvalid,
                 "{} knows what was used or excluded of an earlier source of {} records, but "
                 "not its name, so {} "
                 "may be that source with other records. Name the earlier source too, with a "
-                "repeat that takes a few of its records, or `submit` after a job that knows its "
-                "name",
+                "repeat that takes a few of its records. For other data, give `shuffle` "
+                "--new-sources, or `submit` after a job that knows the name",
                 earlier.job, nameless->records(), source.name());
   }
 }
 
 // No rule of paths can tell a new source from a changed or divided copy of one that is missing.
 void RefuseDisguisedSources(const EarlierEpoch& earlier, const pb::Mixture& mix) {
-  std::list<Source> missing = LeftBy(earlier);
-  std::string unknown;
+  const std::list<Source> all = LeftBy(earlier);
+  std::list<Source> missing = all;
+  std::vector<std::string> unknown;
   for (const Source& source : mix.sources()) {
-    if (std::ranges::count(missing, source.fingerprint(), &Source::fingerprint) == 0)
-      unknown = source.name();
+    const auto same = std::ranges::find(missing, source.fingerprint(), &Source::fingerprint);
+    if (same != missing.end()) missing.erase(same);
+    if (std::ranges::count(all, source.fingerprint(), &Source::fingerprint) == 0)
+      unknown.push_back(source.name());
   }
-  missing.remove_if([&](const Source& source) {
-    return !HasHistory(source) ||
-           std::ranges::count(mix.sources(), source.fingerprint(), &Source::fingerprint) > 0;
-  });
-  if (unknown.empty() || missing.empty()) return;
-  const Source& lost = missing.front();
-  throw Error(
-      ErrorKind::kInvalid,
-      "the run of {} has used or excluded some of {}, which has {} records. No input has just "
-      "those, so some would come again if {} is that source with other records, or a part "
-      "of it. Name that source unchanged and as one input, such as a folder or a quoted "
-      "glob. If the inputs that the run does not know are new, add --new-sources",
-      earlier.job, lost.name().empty() ? "an earlier source" : lost.name(), lost.records(),
-      unknown);
+  std::vector<std::string> at_stake;
+  for (const Source& source : missing) {
+    if (!HasHistory(source, earlier.recipe.mix)) continue;
+    at_stake.push_back(source.name().empty() ? fmt::format("one of {} records", source.records())
+                                             : source.name());
+  }
+  if (unknown.empty() || at_stake.empty()) return;
+  throw Error(ErrorKind::kInvalid,
+              "the run of {} has used, excluded or held out some records of sources that no input "
+              "equals: {}. Those would come if a changed copy, or a part, is among the inputs that "
+              "it does not know: {}. Name each such source unchanged and as one input, such as a "
+              "folder or a quoted glob. If all those inputs are other data, add --new-sources",
+              earlier.job, fmt::join(at_stake, ", "), fmt::join(unknown, ", "));
 }
 
 }  // namespace
@@ -218,7 +226,7 @@ void CheckCanFollow(const EarlierEpoch& earlier, std::string_view seed, uint64_t
 void GoOnAfter(const EarlierEpoch& earlier, bool takes_rest, pb::Mixture& mix) {
   KeepHoldout(earlier, mix);
   RefuseChangedSources(earlier, mix);
-  if (earlier.may_be_disguised) RefuseDisguisedSources(earlier, mix);
+  if (earlier.names_differ && !earlier.others_are_new) RefuseDisguisedSources(earlier, mix);
   RememberNames(earlier.recipe.mix, mix);
   std::list<Source> left = LeftBy(earlier);
   for (Source& source : *mix.mutable_sources()) {

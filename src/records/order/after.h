@@ -17,10 +17,10 @@ struct EarlierEpoch {
   std::optional<uint64_t> position;
   Recipe recipe{};
   NumberSets long_lists{};
-  uint64_t records = 0;      // These two matter only with a position.
-  uint64_t last_number = 0;  // Of the record before it.
-  // Its sources were datasets and are now paths, and the user has not said that the rest are new.
-  bool may_be_disguised = false;
+  uint64_t records = 0;         // These two matter only with a position.
+  uint64_t last_number = 0;     // Of the record before it.
+  bool names_differ = false;    // Its sources were datasets, and are now paths.
+  bool others_are_new = false;  // The user has said so of the sources that it does not know.
 };
 
 // Reads JOB or JOB:POSITION, and leaves the rest to be looked up. Throws kInvalid, as do the
