@@ -15,3 +15,8 @@ With all six, it took 182 to 353 s, against 169 to 339.
 
 **What else was weighed.** The segment can be computed again, so the commit broke no promise of data, and could have stayed. But the manual says that a loss is noticed within seconds.
 To count silent holders too would have spared the stalling ones, but would have missed a machine that is dead.
+
+**Second fix.** The next tester (a model) wiped a holder while the job waited for machines, before it stored the document. That wait took the changed roster for the one in which the segments were made.
+The roster is now noted when the exchange ends. `Commit.WaitsForASegmentThatWasLostWhileItLackedMachines` shows it. All that tester's 788 jobs under faults near the commit ended with right bytes.
+
+A holder can still be lost between the last count and the write to etcd, which may wait for a quorum. No commit can rule that out, and it is the same as a loss just after it.

@@ -206,6 +206,7 @@ class JobDriver {
     TaskGroup preparing(*host_);
     preparing.Spawn(PrepareForCommit(coordinator, job_));
     spec.copy_goal = [&](size_t segments) {
+      exchanged_in_ = coordinator.fleet.roster.generation();
       const auto judge = [&, segments] {
         if (coordinator.fleet.roster.generation() != generation) inputs.clear();
         return JudgeCopies(inputs, segments);
@@ -277,7 +278,8 @@ class JobDriver {
       for (const pb::Segment& segment : made.segments()) coded_bytes += segment.digest().bytes();
       epoch = std::make_shared<const PackedEpoch>(std::exchange(made, {}));
     });
-    const auto save = [&, met = judged_] { return Save(epoch, met); };
+    const Judgement met{.copies = judged_.copies, .generation = exchanged_in_};
+    const auto save = [&] { return Save(epoch, met); };
     const pb::Blob document = co_await Persist<pb::Blob>(save, Duration::max());
     coordinator_->documents.Remember(document, epoch);
     const bool has_source = std::ranges::any_of(
@@ -376,6 +378,7 @@ class JobDriver {
   Instant began_;
   Duration index_patience_ = 2 * kDeadAfter;  // It grows once there is work to lose.
   Judgement judged_;
+  uint64_t exchanged_in_ = 0;  // The roster's generation when the last segment had been made.
   Instant lacked_machines_at_ = began_;  // That wait uses up no patience.
 };
 
