@@ -69,8 +69,7 @@ uint64_t SetbacksOf(const Trial& trial, uint64_t seed) {
 
 TEST(SlowLinks, ThreeMachinesWithEquallySlowLinksDoTheirWorkOnce) {
   const Trial trial{.slow = {&Hardware::link_in, &Hardware::link_out}};
-  const uint64_t setbacks = SetbacksOf(trial, 1) + SetbacksOf(trial, 2);
-  EXPECT_EQ(setbacks, 0);
+  for (uint64_t seed = 1; seed <= 6; ++seed) EXPECT_EQ(SetbacksOf(trial, seed), 0) << seed;
 }
 
 // Each pull then takes a large part of the job's time.

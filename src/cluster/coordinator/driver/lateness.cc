@@ -174,6 +174,7 @@ Crew::Verdicts Lateness::Verdicts() {
   Crew::Verdicts late;
   for (auto& [worker, observed] : std::exchange(observed_, {})) {
     observed.patience = patience;
+    observed.fills_links = waves_ > 0 && !paces_.AreKnown();
     // Slowness all over does not explain a disk that goes on hanging after most have recovered.
     const bool hangs = fleet_.roster.Find(worker)->stuck() &&
                        now - stuck_since_.try_emplace(worker, now).first->second > kStuckPatience;

@@ -153,7 +153,8 @@ Condition ConditionOf(const Condition& for_all, const ObservedByJob& job) {
   Condition worker = for_all;
   const Duration unanswered = job.since_answer.value_or(Duration::max());
   worker.live |= worker.stalls || unanswered < kDeadAfter;
-  if (worker.late == Late::kSigns && unanswered > kStatusWait + kLateMargin) return worker;
+  const Duration excused = job.fills_links ? kDeadAfter : kStatusWait + kLateMargin;
+  if (worker.late == Late::kSigns && unanswered > excused) return worker;
   // What a suspect has once been late with is not entrusted to it again whenever it stirs.
   worker.late = worker.suspect ? std::max(Late::kTasks, job.was_late) : Late::kNothing;
   if (job.result_is_late()) worker.late = std::max(worker.late, Late::kTasks);

@@ -127,6 +127,8 @@ struct ObservedByJob {
   std::optional<WavePace> pace;          // Of its slowest task in waves.
   Duration patience{};                   // What doing without its machine would cost the job.
   Late was_late = Late::kNothing;
+  // The first pulls of a job in waves fill the links' queues, and nobody knows yet for how long.
+  bool fills_links = false;
 
   [[nodiscard]] bool result_is_late() const {
     return for_result && for_result->Excess() > patience;
