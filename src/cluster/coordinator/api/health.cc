@@ -296,7 +296,8 @@ class Look {
     Host& host = coordinator_->host;
     for (const Instant deadline = host.Now() + kReportPatience;;
          co_await host.Sleep(kPauseBeforeRetry)) {
-      json report = co_await ReadReport(coordinator_->catalog.meta, coordinator_->fleet.roster);
+      json report = co_await ReadReport(coordinator_->catalog.meta, coordinator_->fleet.roster,
+                                        coordinator_->options.copies);
       if (report.at("current") == true || board_->HasLargeJobRunning() || host.Now() >= deadline)
         co_return report;
     }

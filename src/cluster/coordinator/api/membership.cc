@@ -161,7 +161,8 @@ class Membership {
       drains_.clear();
       co_return;
     }
-    Result<nlohmann::json> report = co_await Try(ReadReport(*meta_, *roster_));
+    Result<nlohmann::json> report =
+        co_await Try(ReadReport(*meta_, *roster_, coordinator_->options.copies));
     drains_ = report.ok() ? report.value().at("drains") : nlohmann::json::object();
   }
 
@@ -187,7 +188,9 @@ class Membership {
 
   Task<> Forget() {
     std::map<WorkerId, std::string> workers = Forgettable();
-    if (workers.empty() || !NothingIsMissing(co_await ReadReport(*meta_, *roster_))) co_return;
+    if (workers.empty() ||
+        !NothingIsMissing(co_await ReadReport(*meta_, *roster_, coordinator_->options.copies)))
+      co_return;
     const std::map<WorkerId, std::string> still = Forgettable();
     std::erase_if(workers, [&](const auto& one) { return !still.contains(one.first); });
     const auto keys = std::views::keys(workers);

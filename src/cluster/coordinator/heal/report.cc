@@ -70,6 +70,7 @@ Task<> ReportWriter::Write(const HealingReport& report) {
   const std::string text = nlohmann::json{
       {"version", 2},
       {"situation", ToJson(report.situation)},
+      {"copies", report.copies},
       {"checked", report.checked},
       {"to_check", report.to_check},
       {"copies_missing", report.left.copies_missing},
@@ -97,7 +98,7 @@ Task<std::set<std::string>> ReadDamaged(MetaStore& meta) {
   co_return nlohmann::json::parse(stored->value).value("damaged", std::set<std::string>());
 }
 
-Task<nlohmann::json> ReadReport(MetaStore& meta, const Roster& roster) {
+Task<nlohmann::json> ReadReport(MetaStore& meta, const Roster& roster, uint32_t copies) {
   const std::optional<MetaEntry> stored = co_await meta.Get(kReportKey);
   if (!stored) throw Error(ErrorKind::kUnavailable, "the stored data has not been checked yet");
   nlohmann::json report = nlohmann::json::parse(stored->value);
@@ -106,8 +107,9 @@ Task<nlohmann::json> ReadReport(MetaStore& meta, const Roster& roster) {
   const auto is_of_now = [&](const nlohmann::json& finding) {
     return situation && finding.value("situation", nlohmann::json()) == ToJson(situation);
   };
-  report["current"] = is_of_now(report);
+  report["current"] = is_of_now(report) && report.value("copies", 0U) >= copies;
   report.erase("situation");
+  report.erase("copies");
   if (report["current"] == false) {
     if (!roster.HearsMost()) {
       throw Error(ErrorKind::kUnavailable, "too few workers are heard to tell which copies exist");

@@ -342,6 +342,7 @@ class Rounds {
   Task<> Review() {
     const Instant now = host_->Now();
     HealingReport report{.situation = checked_in_,
+                         .copies = coordinator_->options.copies,
                          .to_check = agenda_->looks_due() + healer_.rereading.size(),
                          .bytes_copied = healer_.copier.bytes_copied(),
                          .drains = drains_.states()};
@@ -400,7 +401,8 @@ class Rounds {
 };
 
 Task<HttpResponse> GetReport(CoordinatorContext& coordinator, const ApiCall& /*call*/) {
-  nlohmann::json report = co_await ReadReport(coordinator.catalog.meta, coordinator.fleet.roster);
+  nlohmann::json report = co_await ReadReport(coordinator.catalog.meta, coordinator.fleet.roster,
+                                              coordinator.options.copies);
   report.erase(kBytesOutOfReach);
   co_return JsonResponse(report);
 }
