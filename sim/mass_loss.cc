@@ -8,6 +8,7 @@
 #include "cluster/client/load/upload.h"
 #include "runtime/base/bytes.h"
 #include "sim/cluster.h"
+#include "sim/operations.h"
 #include "sim/reads.h"
 #include "sim/reference.h"
 #include "sim/simulation.h"
@@ -58,6 +59,7 @@ class MassLoss {
     if (spoiled_) {
       world_->Log("fault", "fault_source_changed", "");
       source_.Spoil(*dice_);
+      co_await DrainTheDeadIfAwaited();
     }
     TaskGroup work(host);
     work.Spawn(Insist("a job", std::bind_front(&MassLoss::ShuffleAndRead, this, "beside")));
@@ -99,7 +101,18 @@ class MassLoss {
       coordinator.Halt(true);
       coordinator.Resume(true);
     }
+    co_await DrainTheDeadIfAwaited();
     deadline_ = world_->now() + kRecoveryMax;
+  }
+
+  // An empty folder looks like a mount that only the silent workers have, so jobs wait ten minutes
+  // for those unless the operator drains them. Otherwise no job may need an operator.
+  Task<> DrainTheDeadIfAwaited() {
+    if (!source_.IsBare()) co_return;
+    for (Machine& machine : cluster_.machines) {
+      const bool is_dead = !machine.present && !machine.workers.front().ids.empty();
+      if (is_dead && !machine.ids_drained) co_await SetDraining(cluster_, machine, true);
+    }
   }
 
   Task<> Insist(std::string what, std::function<Task<>()> attempt) {

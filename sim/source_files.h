@@ -26,6 +26,8 @@ class SourceFiles {
   void Spoil(Dice& dice);
   void Mend();
 
+  [[nodiscard]] bool IsBare() const { return std::filesystem::is_empty(folder_); }
+
  private:
   struct File {
     std::string path;
