@@ -1,4 +1,5 @@
 // Workers that share too few cores all stall now and then. That must cost time, but little work.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <functional>
@@ -152,12 +153,13 @@ Task<> StallByTheClock(Duration first, Duration period, Cluster& cluster, Proces
 struct Turns {
   int stalling;
   bool last_is_dead = false;  // The epoch then needs three copies.
+  uint64_t bytes = 5'000'000;
 };
 
 // No two that stall are ever awake together.
 Task<> ShuffleThroughStallsInTurn(Turns turns, Cluster& cluster, ApiClient& api) {
   constexpr Duration kPeriod = 16s;
-  co_await AddDataset(api, "data", turns.last_is_dead ? 1'000'000 : 5'000'000, 4);
+  co_await AddDataset(api, "data", turns.bytes, 4);
   if (turns.last_is_dead) cluster.Workers().back()->Halt(false);
   TaskGroup faults(cluster.client);
   for (int index = 0; index < turns.stalling; ++index) {
@@ -168,14 +170,25 @@ Task<> ShuffleThroughStallsInTurn(Turns turns, Cluster& cluster, ApiClient& api)
   co_await Within(cluster.client, 200 * kPeriod, "the job", TimeJob(api, "data", "1", false));
 }
 
-TEST(Overload, AJobCommitsWhileWorkersStallInTurn) {
+std::string ViolationOfStallsInTurn(uint64_t seed, Turns turns) {
   ClusterPlan plan = Plan();
   plan.machines = 6;
   plan.worker_memory_bytes = 64'000'000;
-  for (const Turns turns : {Turns{5}, Turns{6}, Turns{5, true}}) {
-    const Script script = std::bind_front(ShuffleThroughStallsInTurn, turns);
-    EXPECT_EQ(Play(1, plan, script).violation, "") << turns.stalling << ' ' << turns.last_is_dead;
+  return Play(seed, plan, std::bind_front(ShuffleThroughStallsInTurn, turns)).violation;
+}
+
+TEST(Overload, AJobCommitsWhileWorkersStallInTurn) {
+  for (const Turns turns : {Turns{5}, Turns{6}, Turns{5, true, 1'000'000}}) {
+    EXPECT_EQ(ViolationOfStallsInTurn(1, turns), "") << turns.stalling << ' ' << turns.last_is_dead;
   }
+}
+
+// Expected to fail, see journal/bugs/long-stalls-stop-all-jobs.md. About one seed in five does.
+TEST(OpenBug, ALargerJobCommitsWhileWorkersStallInTurnBesideADeadOne) {
+  std::string violation;
+  for (uint64_t seed = 1; seed <= 48 && violation.empty(); ++seed)
+    violation = ViolationOfStallsInTurn(seed, {5, true});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "the job: no answer in 3200.0 s");
 }
 
 // To the coordinator, the outages look like stalls of all workers.

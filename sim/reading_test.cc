@@ -257,21 +257,26 @@ TEST(Reading, AFullWorkerThatBorrowsDictionariesNeverFallsSilent) {
   EXPECT_EQ(ViolationWhileBorrowing(1, 50), "");
 }
 
-TEST(Reading, AFullWorkerThatBorrowsDictionariesSlowlySeldomFallsSilent) {
+// Of 12 seeds. Any other failure fails the test.
+int SilencesWhileBorrowing(int slowness) {
   int silences = 0;
-  for (uint64_t seed = 5; seed <= 8; ++seed) {
-    silences += ViolationWhileBorrowing(seed, 100).empty() ? 0 : 1;
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    const std::string violation = ViolationWhileBorrowing(seed, slowness);
+    if (violation.empty()) continue;
+    EXPECT_TRUE(violation.ends_with("no answer in 2.0 s")) << seed << ": " << violation;
+    ++silences;
   }
-  EXPECT_LE(silences, 2);
+  return silences;
+}
+
+TEST(Reading, AFullWorkerThatBorrowsDictionariesSlowlySeldomFallsSilent) {
+  EXPECT_LE(SilencesWhileBorrowing(100), 6);
 }
 
 // Expected to fail, see journal/bugs/slow-borrowing-silences-a-worker.md.
 TEST(OpenBug, AFullWorkerThatBorrowsDictionariesSlowlyNeverFallsSilent) {
-  std::string violation;
-  for (uint64_t seed = 1; seed <= 12 && violation.empty(); ++seed) {
-    violation = ViolationWhileBorrowing(seed, 150);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "no answer in 2.0 s");
+  const int silences = SilencesWhileBorrowing(150);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(silences, 0), "silences");
 }
 
 // As curl would. Returns the seconds that it takes, and notes the worker's URL.

@@ -40,4 +40,6 @@ On real processes, the two jobs of 30 MB then committed after 65 and 177 s, and 
 socket buffer in each round. In the simulator, with six workers that run for 1 to 3 s between stalls of 15 s, 2 to 30 MB take 4 to 21 rounds, 100 MB about 75, and 5 MB that need three copies 60 to over 200.
 A copy takes about three rounds for each frame, since its source keeps a frame for a silent receiver for only 5 s.
 
-**Test.** `Overload.AJobCommitsWhileWorkersStallInTurn`.
+**Still open.** Beside a dead machine, a job of 5 MB misses the test's 200 rounds in 14 of 72 seeds, so the test has only 1 MB in that case. Keeping frames longer for a receiver that stalls was not tried.
+
+**Tests.** `Overload.AJobCommitsWhileWorkersStallInTurn`. `OpenBug.ALargerJobCommitsWhileWorkersStallInTurnBesideADeadOne` is expected to fail.

@@ -19,4 +19,5 @@ And every 30 s the worker fetches all lacking dictionaries anew, in case its dis
 probably for a new connection. Giving a piece up sooner left 11 of 32 seeds failing, and 4 with a least size of 128 bytes too. Renewing no codebook on a full disk did not help. None of those was kept.
 Holding back a few bytes of each piece, to send during the next one's borrowings, was not tried.
 
-**Tests.** `Reading.AFullWorkerThatBorrowsDictionariesSlowlySeldomFallsSilent`. `OpenBug.AFullWorkerThatBorrowsDictionariesSlowlyNeverFallsSilent` is expected to fail, and has calls of 0.45 s so that it does so soon.
+**Tests.** `Reading.AFullWorkerThatBorrowsDictionariesSlowlySeldomFallsSilent`. `OpenBug.AFullWorkerThatBorrowsDictionariesSlowlyNeverFallsSilent` is expected to fail, and has calls of 0.45 s with which all of its 12 seeds do.
+Both accept no other failure than the silence. The first allows it in half of 12 seeds. It showed in 5 of those, and in 11 of 48 others.
