@@ -1,8 +1,10 @@
 // When a node that has been told to stop may do so undrained: whole clusters that stop, in any
 // order, and what only looks like that.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
 #include <functional>
 #include <string>
 #include <utility>
@@ -21,7 +23,8 @@ constexpr Duration kNotice = 14min;
 // Each node runs from the call, gets SIGTERM `after` that, and halts its process when it may.
 class Nodes {
  public:
-  explicit Nodes(Cluster& cluster) : cluster_(&cluster), running_(cluster.client) {}
+  explicit Nodes(Cluster& cluster) : Nodes(cluster, cluster.client) {}
+  Nodes(Cluster& cluster, Host& host) : cluster_(&cluster), host_(&host), running_(host) {}
 
   void StopMachine(size_t machine, Duration after) {
     running_.Spawn(Run(AsLeaving(*cluster_, cluster_->machines[machine]),
@@ -33,6 +36,12 @@ class Nodes {
         Run(AsLeavingHost(*cluster_, index), cluster_->coordinators[index], after, drains));
   }
 
+  void StopHostWithMachine(size_t index, Duration after) {
+    LeavingNode node = AsLeaving(*cluster_, cluster_->machines[index]);
+    node.own_coordinator = index;
+    running_.Spawn(Run(std::move(node), WorkerOn(*cluster_, index), after, /*drains=*/true));
+  }
+
   Task<> AllStopWithin(Duration limit) {
     return Within(cluster_->client, limit, "the stop", running_.Join());
   }
@@ -41,11 +50,11 @@ class Nodes {
 
  private:
   Task<> Run(LeavingNode node, Server& process, Duration after, bool drains) {
-    RpcClient rpc(cluster_->client, MakeClusterPass(std::string(kSecret)));
+    RpcClient rpc(*host_, MakeClusterPass(std::string(kSecret)));
     NoticeGiver notice(rpc, std::move(node));
-    TaskGroup following(cluster_->client);
+    TaskGroup following(*host_);
     if (drains) following.Spawn(notice.FollowHosts());
-    co_await cluster_->client.Sleep(after);
+    co_await host_->Sleep(after);
     following.Cancel();
     Task<> leaving = drains ? notice.Give(kNotice) : notice.SayFarewell();
     co_await std::move(leaving);
@@ -53,8 +62,12 @@ class Nodes {
   }
 
   Cluster* cluster_;
+  Host* host_;
   TaskGroup running_;
 };
+
+// For nodes that are paused apart from the script. The spare machine's worker is not started.
+Process& IdleProcess(Cluster& cluster) { return cluster.machines.back().workers.front().process; }
 
 // Of three hosts, and of the machines, one may have lost its power before.
 Task<> StopInAnyOrder(Duration spread, Duration limit, Cluster& cluster, ApiClient& api) {
@@ -100,6 +113,103 @@ TEST(Stopping, NodesThatAreSignalledTogetherStopInSeconds) { StopClusters(4s, 15
 TEST(Stopping, OtherwiseTheyFirstGiveTheOthersTimeToComeBack) {
   for (const Duration spread : {20s, 120s})
     StopClusters(spread, kStayerSilenceMax + kHostRestartMax + 15s);
+}
+
+// The host's coordinator and its etcd restart as it is signalled.
+Task<> SayFarewellBeforeTheRegisterIsRead(bool drains, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 20);
+  ++WorkerOn(cluster, 3).process.pauses;
+  ++cluster.etcd.quorum_losses;
+  RestartCoordinators(cluster);
+  Nodes host(cluster);
+  host.StopHost(0, 0s, drains);
+  Nodes machines(cluster);
+  for (const size_t machine : {0, 1, 2}) machines.StopMachine(machine, 0s);
+  co_await cluster.client.Sleep(25s);
+  --WorkerOn(cluster, 3).process.pauses;
+  co_await cluster.client.Sleep(2min);
+  EXPECT_EQ(machines.running(), 3);
+}
+
+TEST(Stopping, ACoordinatorWithoutTheRegisterCannotSayThatNobodyStays) {
+  for (const bool drains : {false, true}) {
+    PlaySeeds({.machines = 4, .coordinators = 1},
+              std::bind_front(SayFarewellBeforeTheRegisterIsRead, drains));
+  }
+}
+
+Task<> StopAllWithoutMetadata(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 20);
+  ++cluster.etcd.quorum_losses;
+  RestartCoordinators(cluster);
+  Nodes nodes(cluster);
+  nodes.StopHost(0, 0s);
+  for (const size_t machine : {0, 1, 2}) nodes.StopMachine(machine, 0s);
+  co_await nodes.AllStopWithin(kStayerSilenceMax + 15s);
+}
+
+TEST(Stopping, ItCanOnceAllThatItHasNotHeardAreLongSilent) {
+  PlaySeeds({.machines = 3, .coordinators = 1}, StopAllWithoutMetadata);
+}
+
+// The first machine's drain waits for its worker, and keeps the host.
+Task<> SignalTheRestWhileTheHostStays(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 20);
+  Nodes host(cluster);
+  host.StopHost(0, 0s);
+  ++WorkerOn(cluster, 0).process.pauses;
+  Nodes first(cluster);
+  first.StopMachine(0, 0s);
+  Nodes rest(cluster);
+  for (const size_t machine : {1, 2}) rest.StopMachine(machine, 15s);
+  co_await cluster.client.Sleep(15s);
+  EXPECT_EQ(host.running(), 1);
+  --WorkerOn(cluster, 0).process.pauses;
+  co_await cluster.client.Sleep(kHostRestartMax - 1s);
+  EXPECT_EQ(rest.running(), 2);
+  co_await rest.AllStopWithin(15s);
+}
+
+TEST(Stopping, ANodeThatIsSignalledLongAfterAHostThatStaysGivesItAMinute) {
+  PlaySeeds({.machines = 3, .coordinators = 1}, SignalTheRestWhileTheHostStays);
+}
+
+// It stays for a drain that waits for its worker, and no machine is left to take the data.
+Task<> OutstayAMaintenance(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 20);
+  co_await Maintain(api, "m0w0", 15s);
+  ++WorkerOn(cluster, 1).process.pauses;
+  Nodes other(cluster);
+  other.StopMachine(1, 10s);
+  Nodes host(cluster);
+  host.StopHostWithMachine(0, 8s);
+  co_await host.AllStopWithin(kNotice + 15s);
+}
+
+TEST(Stopping, AHostSaysSoIfItLeavesUndrainedAfterAll) {
+  const Outcome outcome = Play(1, {.machines = 2, .coordinators = 3}, OutstayAMaintenance);
+  EXPECT_EQ(outcome.violation, "");
+  EXPECT_TRUE(outcome.counts.contains("node_drained"));
+  EXPECT_TRUE(outcome.counts.contains("drain_given_up"));
+}
+
+// The new coordinator has no address for the dead worker, and leaves before it has given that up.
+Task<> StopBesideADeadWorkerAndANewCoordinator(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 10);
+  co_await cluster.client.Sleep(10s);
+  Destroy(cluster, 3);
+  RestartCoordinators(cluster);
+  Nodes nodes(cluster);
+  nodes.StopHost(0, 3s, /*drains=*/false);
+  for (const size_t machine : {0, 1, 2}) nodes.StopMachine(machine, 3s);
+  co_await cluster.client.Sleep(kStayerSilenceMax + kHostRestartMax + 15s);
+  const size_t still_running = nodes.running();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(still_running, 0), "still_running\n    Which is: 3");
+}
+
+// Expected to fail, see journal/bugs/stayer-without-an-address.md.
+TEST(OpenBug, AClusterStopsSoonBesideADeadWorkerAndANewCoordinator) {
+  PlaySeeds({.machines = 4, .coordinators = 1}, StopBesideADeadWorkerAndANewCoordinator);
 }
 
 // Either all machines have notice, or the host stays away for longer than it could then.
@@ -165,6 +275,80 @@ TEST(Stopping, AHostStaysForDrainsAlthoughItsCoordinatorRestarts) {
     PlaySeeds({.machines = 3, .coordinators = 3},
               std::bind_front(RestartTheLeavingHostsCoordinator, away));
   }
+}
+
+// The nodes that wait are silent from before the restart until 25 s after it.
+Task<> RestartACoordinatorBesideSilentDrains(Duration signalled, Duration away, Cluster& cluster,
+                                             ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 20);
+  Nodes machines(cluster, IdleProcess(cluster));
+  for (const size_t machine : {0, 1, 2}) machines.StopMachine(machine, 0s);
+  Nodes host(cluster);
+  host.StopHost(0, signalled);
+  co_await cluster.client.Sleep(8s);
+  ++IdleProcess(cluster).pauses;
+  cluster.coordinators.front().Halt(false);
+  co_await cluster.client.Sleep(away);
+  cluster.coordinators.front().Resume(false);
+  co_await cluster.client.Sleep(25s);
+  --IdleProcess(cluster).pauses;
+  co_await cluster.client.Sleep(1min);
+  EXPECT_EQ(host.running(), 1);
+}
+
+TEST(Stopping, ARestartedCoordinatorHasTimeToHearOfDrains) {
+  for (const Duration signalled : {0s, 13s}) {
+    for (const Duration away : {100ms, 4000ms}) {
+      SCOPED_TRACE(fmt::format("signal at {} s, {} s away", Seconds(signalled), Seconds(away)));
+      PlaySeeds({.machines = 3, .coordinators = 3},
+                std::bind_front(RestartACoordinatorBesideSilentDrains, signalled, away));
+    }
+  }
+}
+
+// Neither the host's node nor its coordinator has ever heard the machine that waits.
+Task<> SignalANewHostBesideASilentDrain(Duration silence, size_t stays, Cluster& cluster,
+                                        ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 20);
+  Nodes machines(cluster, IdleProcess(cluster));
+  for (const size_t machine : {0, 1, 2}) machines.StopMachine(machine, 0s);
+  co_await cluster.client.Sleep(8s);
+  const std::array silent{&IdleProcess(cluster), &WorkerOn(cluster, 0).process};
+  for (Process* one : silent) ++one->pauses;
+  cluster.coordinators.front().Halt(false);
+  cluster.coordinators.front().Resume(false);
+  Nodes host(cluster);
+  host.StopHost(0, 3s);
+  co_await cluster.client.Sleep(silence);
+  for (Process* one : silent) --one->pauses;
+  co_await cluster.client.Sleep(1min);
+  EXPECT_EQ(host.running(), stays);
+}
+
+TEST(Stopping, AHostThatHasJustStartedWaitsAWhileForUnheardMachines) {
+  const ClusterPlan plan{.machines = 3, .coordinators = 3};
+  PlaySeeds(plan, std::bind_front(SignalANewHostBesideASilentDrain, 25s, 1));
+  PlaySeeds(plan, std::bind_front(SignalANewHostBesideASilentDrain, 40s, 0));
+}
+
+// Its notice lapses, so the others drain onto its worker. All that it has heard is older than that.
+Task<> PauseADrainedHost(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 20);
+  const size_t blocks = PlacesOf(cluster, kBlocks).size();
+  Nodes host(cluster, IdleProcess(cluster));
+  host.StopHostWithMachine(0, 10s);
+  co_await cluster.client.Sleep(14500ms);
+  ++IdleProcess(cluster).pauses;
+  co_await cluster.client.Sleep(kNoticeRepeatedWithin + 1s);
+  for (const size_t machine : {1, 2}) co_await LeaveForGood(cluster, machine);
+  --IdleProcess(cluster).pauses;
+  co_await cluster.client.Sleep(2min);
+  if (host.running() == 0) Destroy(cluster, 0);
+  EXPECT_EQ(PlacesOf(cluster, kBlocks).size(), blocks);
+}
+
+TEST(Stopping, WhatANodeHeardBeforeAPauseEndsNoDrain) {
+  PlaySeeds({.machines = 3, .coordinators = 3, .copies = 1}, PauseADrainedHost);
 }
 
 Task<> SignalAHostWhoseCoordinatorIsDown(Cluster& cluster, ApiClient& api) {

@@ -12,6 +12,6 @@
 
 **Fix.** A coordinator remembers each node for 30 s. A silent coordinator frees its host only if the whole cluster stops, and one that answers again has 30 s to hear the others.
 
-**Tests.** `test_a_host_stays_for_a_drain_that_it_hears_of_late` and `Stopping.AHostThatCannotLearnOfDrainsStays`. The third case has no test in the suite.
+**Tests.** `test_a_host_stays_for_a_drain_that_it_hears_of_late` and `Stopping.AHostThatCannotLearnOfDrainsStays`. The third case was [only partly fixed](host-misses-a-restart.md), which its test showed.
 
 **Cost.** A host with a broken coordinator uses its whole notice. One whose coordinator missed an answer, or beside a node that has just died, stops up to 30 s later.

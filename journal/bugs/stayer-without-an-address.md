@@ -9,6 +9,6 @@ The holders took that for a stop of the cluster, and the dataset was lost.
 
 **Fix.** A worker that cannot be asked never counts as stopped. An address in the register would be more exact, but changes what is stored.
 
-**Test.** `test_a_brief_absence_beside_a_new_coordinator_is_no_stop`.
+**Test.** `test_a_brief_absence_beside_a_new_coordinator_is_no_stop`. `OpenBug.AClusterStopsSoonBesideADeadWorkerAndANewCoordinator` shows the cost, and is expected to fail.
 
 **Cost.** A stop of the whole cluster can take the whole notice if a worker is down and a coordinator has just restarted, as it does when Slurm signals every process.

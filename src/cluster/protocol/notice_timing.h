@@ -14,6 +14,9 @@ inline constexpr Duration kNoticeMetadataPatience = 1s;
 // A notice lapses after this long, since it may arrive after its node has restarted.
 inline constexpr Duration kNoticeRepeatedWithin = 10s;
 
+// From a question until the next has been answered or has failed, unless the node is paused.
+inline constexpr Duration kWordAgeMax = 2 * (kNoticePatience + kHeartbeatInterval);
+
 // Nodes that are stopped within this time are stopped at once. A metadata host stays for so long,
 // unless all have been told to stop.
 inline constexpr Duration kStopSpread = 5s;
@@ -30,8 +33,8 @@ inline constexpr Duration kStayerSilenceMax = 30s;
 // A node that reaches a coordinator has its news within this time.
 inline constexpr Duration kNodesHearWithin = 2 * kHeartbeatInterval;
 
-// Neither side gives up for one lost notice.
-static_assert(2 * (kNoticePatience + kHeartbeatInterval) < kNoticeRepeatedWithin);
+// Neither side gives up for one lost notice, and no word outlasts the notice that it answers.
+static_assert(kWordAgeMax < kNoticeRepeatedWithin);
 
 static_assert(kNoticeMetadataPatience < kNoticePatience);
 

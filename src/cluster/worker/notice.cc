@@ -21,6 +21,9 @@ pb::Peer PeerAt(const std::string& address) {
   return coordinator;
 }
 
+// Its coordinator knows it only from the register, which has no addresses.
+bool IsUnheard(const pb::Peer& worker) { return worker.address().empty(); }
+
 // Each worker that any host's last word has in that field.
 std::vector<pb::Peer> Named(const auto& hosts, const auto& field) {
   std::map<uint64_t, pb::Peer> by_id;
@@ -72,24 +75,27 @@ Task<> NoticeGiver::Follow(size_t index) {
   notice.set_node(id_);
   for (;; co_await host_->Sleep(kHeartbeatInterval)) {
     notice.set_needs_farewell(!hosts_[index].left());
+    const Instant asked = host_->Now();
+    notice.set_milliseconds_given((asked - given_at_.value_or(asked)) / 1ms);
     auto word = co_await Try(rpc_->Ask<pb::NoticeReply>(coordinator, notice, kNoticePatience));
     if (given_at_) hosts_[index].answers = word.ok();
-    if (word.ok()) Note(hosts_[index], std::move(word.value()));
+    if (word.ok()) Note(hosts_[index], asked, std::move(word.value()));
     news_.NotifyAll();
   }
 }
 
-void NoticeGiver::Note(MetadataHost& from, pb::NoticeReply word) {
+void NoticeGiver::Note(MetadataHost& from, Instant asked, pb::NoticeReply word) {
   const Instant now = host_->Now();
   from.maintained_until = now + (word.maintenance_seconds() * 1s);
   for (MetadataHost& any : hosts_) {
     if (word.has_maintenance_seconds())
       any.maintained_until = std::min(any.maintained_until, from.maintained_until);
   }
+  if (from.last_word.has_started() && from.last_word.started() != word.started())
+    from.new_until = now + kStayerSilenceMax;
   from.last_word = std::move(word);
+  from.asked = asked;
   from.heard = now;
-  stops_with_the_hosts_ |= from.left() && given_at_ && now - *given_at_ <= kStopSpread;
-  stops_with_the_hosts_ &= MostHosts(&MetadataHost::left);
   if (!HostsStop()) all_stop_since_.reset();
 }
 
@@ -100,7 +106,9 @@ Task<> NoticeGiver::Give(Duration limit) {
   telling.Spawn(TellOwnWorkers());
   telling.Spawn(WatchForAStop());
   co_await WaitAtMost(*host_, DrainAndStay(), limit);
-  if (!drain_is_over_) host_->Log("drain_given_up", "its time is up");
+  const bool time_is_up = host_->Now() - *given_at_ >= limit;
+  if (!drain_is_over_ || (time_is_up && co_await MustDrainAgain()))
+    host_->Log("drain_given_up", "its time is up");
   telling.Cancel();
   co_await ForEach(*host_, hosts_.size(), hosts_.size(),
                    [this](size_t index) { return TakeLeaveOf(index); });
@@ -129,21 +137,27 @@ Task<> NoticeGiver::DrainAndStay() {
     if (!node_.workers.empty()) co_await Drain();
     drain_is_over_ = true;
     co_await staying.Join();
-    // If a host's notice lapsed while it stayed, its workers may have taken data again.
-    if (node_.own_coordinator && !node_.workers.empty() && !all_stop_since_)
-      drain_is_over_ = (co_await WhatIsAwaited()).empty();
+    drain_is_over_ = !co_await MustDrainAgain();
   }
   // Nodes that had not yet learnt of the stop would have to wait out this one's silence.
   if (all_stop_since_) co_await host_->Sleep(kNodesHearWithin);
 }
 
+// While a host stays, its maintenance may end, or its notice lapse so that it takes data again.
+Task<bool> NoticeGiver::MustDrainAgain() {
+  if (!node_.own_coordinator || node_.workers.empty()) co_return false;
+  if (gave_up_ && all_stop_since_) co_return false;
+  co_return !(co_await WhatIsAwaited()).empty();
+}
+
 Task<> NoticeGiver::Drain() {
+  gave_up_ = false;
   for (std::string shown;; co_await news_.Wait()) {
     std::string awaited = co_await WhatIsAwaited();
     if (awaited.empty()) co_return host_->Log("node_drained", "its workers can be stopped");
     if (all_stop_since_) {
-      if (stops_with_the_hosts_ || host_->Now() - *all_stop_since_ >= kHostRestartMax)
-        co_return host_->Log("drain_given_up", "the whole cluster is stopping");
+      gave_up_ = WasSignalledWithTheHosts() || host_->Now() - *all_stop_since_ >= kHostRestartMax;
+      if (gave_up_) co_return host_->Log("drain_given_up", "the whole cluster is stopping");
       awaited = "a minute, since the metadata hosts may only be restarting";
     }
     if (std::exchange(shown, awaited) != awaited)
@@ -155,8 +169,7 @@ Task<> NoticeGiver::Drain() {
 Task<std::string> NoticeGiver::WhatIsAwaited() {
   std::vector<std::string> waits;
   for (const MetadataHost& one : hosts_) {
-    if (one.answers == true && one.last_word.has_waits_for())
-      waits.push_back(one.last_word.waits_for());
+    if (Answers(one) && one.last_word.has_waits_for()) waits.push_back(one.last_word.waits_for());
   }
   if (!waits.empty()) co_return std::ranges::min(waits);  // One word that it is drained will do.
   const auto left_during_maintenance = [now = host_->Now()](const MetadataHost& one) {
@@ -176,14 +189,15 @@ Task<> NoticeGiver::StayForOthers() {
   const pb::NoticeReply& word = own.last_word;
   const Instant began = host_->Now();
   Instant answered = began;
-  Instant needed_until = began;  // A coordinator that restarts must first hear the others again.
+  Instant needed_until = began;
   for (;; co_await news_.Wait()) {
     const Instant now = host_->Now();
     if (word.others_wait()) needed_until = std::max(needed_until, now + kStopSpread);
-    if (own.answers == false && drains_) needed_until = now + kStayerSilenceMax;
-    const bool is_needed = now < needed_until && !all_stop_since_;
+    if (drains_ && own.answers.has_value() && !Answers(own)) needed_until = now + kStayerSilenceMax;
+    const bool misses_some = now < own.new_until || std::ranges::any_of(word.staying(), IsUnheard);
+    const bool is_needed = (now < needed_until || (drains_ && misses_some)) && !all_stop_since_;
     bool is_free = all_stop_since_ && now - answered > kOwnCoordinatorPatience;
-    if (own.answers == true) {
+    if (Answers(own)) {
       answered = now;
       const bool more_may_stop = now - began < kStopSpread && (drains_ || word.others_listen());
       is_free = word.others_know() && (all_stop_since_ || !more_may_stop);
@@ -217,7 +231,7 @@ Task<bool> NoticeGiver::AnyStays() {
   const auto staying = [](const auto& last) { return last.staying(); };
   std::vector workers = Named(hosts_, staying);
   // A host that answers would tell of their return.
-  if (std::ranges::none_of(hosts_, [](const MetadataHost& one) { return one.answers == true; })) {
+  if (std::ranges::none_of(hosts_, [this](const MetadataHost& one) { return Answers(one); })) {
     std::ranges::copy(Named(hosts_, [](const auto& last) { return last.may_return(); }),
                       std::back_inserter(workers));
   }
@@ -235,10 +249,9 @@ Task<bool> NoticeGiver::AnyStays() {
   co_return std::ranges::any_of(Named(hosts_, staying), may_stay);
 }
 
-// One that its coordinator knew only from the register has no address. It cannot be asked, so its
-// silence says nothing.
+// One without an address cannot be asked, so its silence says nothing.
 Task<> NoticeGiver::AskUnlessOneStays(pb::Peer worker, bool& one_stays) {
-  if (one_stays || worker.address().empty()) co_return;
+  if (one_stays || IsUnheard(worker)) co_return;
   stopped_from_.try_emplace(worker.id(), host_->Now() + kStayerSilenceMax);
   const pb::AskWhetherStaying question;
   auto answer = co_await Try(rpc_->Ask<pb::Staying>(worker, question, kNodesHearWithin));
@@ -247,8 +260,19 @@ Task<> NoticeGiver::AskUnlessOneStays(pb::Peer worker, bool& one_stays) {
   stopped_from_[worker.id()] = Instant::min();
 }
 
+bool NoticeGiver::Answers(const MetadataHost& one) const {
+  return one.answers == true && host_->Now() - one.asked <= kWordAgeMax;
+}
+
 bool NoticeGiver::MostHosts(const std::function<bool(const MetadataHost&)>& are_so) const {
   return 2 * std::ranges::count_if(hosts_, are_so) > std::ssize(hosts_);
+}
+
+bool NoticeGiver::WasSignalledWithTheHosts() const {
+  return MostHosts([this](const MetadataHost& one) {
+    const Instant signalled = one.heard - (one.last_word.milliseconds_given() * 1ms);
+    return one.left() && std::chrono::abs(signalled - *given_at_) <= kStopSpread;
+  });
 }
 
 bool NoticeGiver::HostsStop() const {

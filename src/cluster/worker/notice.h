@@ -42,27 +42,33 @@ class NoticeGiver {
  private:
   struct MetadataHost {
     pb::NoticeReply last_word;
+    Instant asked;  // For that.
     Instant heard;
     Instant maintained_until = Instant::min();  // By that, unless a later word ends it sooner.
+    Instant new_until = Instant::min();         // It has restarted, and may not have heard all.
     std::optional<bool> answers;                // No value before it has been given the notice.
 
     [[nodiscard]] bool left() const { return last_word.farewell(); }
   };
 
   Task<> Follow(size_t index);
-  void Note(MetadataHost& from, pb::NoticeReply word);
+  void Note(MetadataHost& from, Instant asked, pb::NoticeReply word);
   Task<> TellOwnWorkers();
   Task<> WatchForAStop();
   Task<bool> AnyStays();
   Task<> AskUnlessOneStays(pb::Peer worker, bool& one_stays);
   Task<std::string> WhatIsAwaited();
   Task<> Drain();
+  Task<bool> MustDrainAgain();
   Task<> StayForOthers();
   Task<> DrainAndStay();
   Task<> TakeLeaveOf(size_t index);
 
+  // A host whose last word is too old, as after a pause of this node, does not.
+  [[nodiscard]] bool Answers(const MetadataHost& one) const;
   [[nodiscard]] bool MostHosts(const std::function<bool(const MetadataHost&)>& are_so) const;
   [[nodiscard]] bool HostsStop() const;
+  [[nodiscard]] bool WasSignalledWithTheHosts() const;
 
   RpcClient* rpc_;
   Host* host_;
@@ -72,9 +78,9 @@ class NoticeGiver {
   std::map<uint64_t, Instant> stopped_from_;  // By worker, while none says that it stays.
   std::optional<Instant> given_at_;
   std::optional<Instant> all_stop_since_;
-  bool stops_with_the_hosts_ = false;
   bool drains_ = true;
   bool drain_is_over_ = false;
+  bool gave_up_ = false;  // Its last drain, since the whole cluster stops.
   Signal news_;
 };
 

@@ -52,6 +52,7 @@ class Membership {
   Task<> Run() {
     TaskGroup tasks(coordinator_->host);
     tasks.Spawn(register_.Run());
+    tasks.Spawn(CountListening());
     tasks.Spawn(KeepBindingOldDrains(*coordinator_));
     tasks.Spawn(Repeat(kDrainsPeriod, &Membership::ReadDrains));
     tasks.Spawn(Repeat(kForgettingPeriod, &Membership::Forget));
@@ -72,6 +73,12 @@ class Membership {
     }
   }
 
+  // In steps, so that a pause of this process does not count as the silence of others.
+  Task<> CountListening() {
+    for (; listened_ < kStayerSilenceMax; listened_ += kHeartbeatInterval)
+      co_await coordinator_->host.Sleep(kHeartbeatInterval);
+  }
+
   Task<pb::NoticeReply> HearNotice(const pb::Notice& notice) {
     Host& host = coordinator_->host;
     const Instant lapses = host.Now() + kNoticeRepeatedWithin;
@@ -79,9 +86,11 @@ class Membership {
       listeners_[notice.node()] = {host.Now(), notice.needs_farewell()};
     } else if (notice.is_given()) {
       stopping_until_ = lapses;
+      signalled_ = host.Now() - (notice.milliseconds_given() * 1ms);
     }
     co_await roster_->Settled();
     pb::NoticeReply reply;
+    reply.set_started(started_.time_since_epoch().count());
     bool waits = false;
     if (notice.is_given() && !notice.workers().empty()) {
       const Result<> known = co_await Try(
@@ -140,6 +149,8 @@ class Membership {
 
   void AddFarewell(pb::NoticeReply& reply) const {
     reply.set_farewell(true);
+    reply.set_milliseconds_given((coordinator_->host.Now() - signalled_) / 1ms);
+    if (roster_->Machines() == kEverSoMany && listened_ < kStayerSilenceMax) reply.add_staying();
     for (const auto& [name, worker] : roster_->ByName()) {
       const bool is_gone = worker->silent_ticks * kReviewInterval >= kStayerSilenceMax;
       if (!worker->gave_notice && !worker->drains() && !is_gone) {
@@ -214,6 +225,9 @@ class Membership {
   Roster* roster_;
   MetaStore* meta_;
   Register register_;
+  Instant started_ = coordinator_->host.Now();
+  Duration listened_{};
+  Instant signalled_;  // Its own node.
   Instant asked_until_ = Instant::min();
   Instant stopping_until_ = Instant::min();  // Its own node's notice lapses like any other.
   std::map<uint64_t, OtherNode> listeners_;
