@@ -62,6 +62,30 @@ TEST(LoadCopies, APipeOutlastsTheDeathOfEachHolderInTurn) {
     EXPECT_EQ(Play(seed, {.machines = 6}, script).violation, "");
 }
 
+// One machine stays, which is fewer than the load needs, until the others return empty.
+Task<> TakeMostMachinesFromAPipe(Cluster& cluster, ApiClient& api) {
+  TaskGroup load(cluster.client);
+  co_await BeginASlowPipe(cluster, api, load);
+  cluster.client.slowness = 60;
+  TaskGroup leaving(cluster.client);
+  for (const size_t machine : {0, 1, 2, 3}) leaving.Spawn(LeaveForGood(cluster, machine));
+  co_await leaving.Join();
+  co_await cluster.client.Sleep(10s);
+  EXPECT_EQ(load.running(), 1);
+  for (const size_t machine : {0, 1, 2, 3}) {
+    cluster.machines[machine].present = true;
+    WorkerOn(cluster, machine).disk.Replace({});
+    WorkerOn(cluster, machine).Resume(true);
+  }
+  co_await load.Join();
+  EXPECT_GE(FewestCopies(cluster), 3);
+}
+
+TEST(LoadCopies, APipeOutlastsNoticeToMostMachines) {
+  for (uint64_t seed = 1; seed <= 12; ++seed)
+    EXPECT_EQ(Play(seed, {.machines = 5}, TakeMostMachinesFromAPipe).violation, "") << seed;
+}
+
 TEST(LoadCopies, APipeOutlastsAnOldDiskOfEachHolderInTurn) {
   const Script script = std::bind_front(LoseAllFirstHolders, ReturnWithoutBlocks);
   for (const uint64_t seed : {1, 2, 3})

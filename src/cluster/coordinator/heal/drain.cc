@@ -54,6 +54,9 @@ Task<> DrainWatch::Update() {
   const Roster& roster = coordinator_->fleet.roster;
   const bool writers_need_leavers =
       roster.MachinesStaying() < roster.CopiesOwed(coordinator_->options.DocumentCopies());
+  // But until a load has heard of the drains, it may put all copies of a block on those that leave.
+  const bool only_one_leaves =
+      roster.MachinesStaying() > 0 && roster.MachinesStaying() + 1 == roster.MachinesInAll();
 
   for (auto& [id, state] : states_) {
     if (is_over(state)) continue;
@@ -66,13 +69,14 @@ Task<> DrainWatch::Update() {
       state.older_writers.reset();
       continue;
     }
-    if (is_notice && writers_need_leavers) continue;
+    const bool awaits_only_loads = is_notice && writers_need_leavers;
+    if (awaits_only_loads && only_one_leaves) continue;
     Writers older = state.older_writers.value_or(writers);
     // A load may outlast any notice, so its blocks are copied like others. See unlisted.h.
     const bool loads_are_saved = is_notice && checked_from > state.began + kLoadsHearOfDrains;
     std::erase_if(older, [&](const auto& writer) {
-      return !writers.contains(writer.first) ||
-             (loads_are_saved && writer.first.starts_with(keys::kLoads));
+      const bool is_load = writer.first.starts_with(keys::kLoads);
+      return !writers.contains(writer.first) || (is_load ? loads_are_saved : awaits_only_loads);
     });
     if (!older.empty()) state.waits_for = older.begin()->second + " to end";
     state.older_writers = std::move(older);
