@@ -138,18 +138,19 @@ TEST(Stopping, ACoordinatorWithoutTheRegisterCannotSayThatNobodyStays) {
   }
 }
 
-Task<> StopAllWithoutMetadata(Cluster& cluster, ApiClient& api) {
+Task<> StopAllWithoutMetadata(bool drains, Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 100'000, 20);
   ++cluster.etcd.quorum_losses;
   RestartCoordinators(cluster);
   Nodes nodes(cluster);
-  nodes.StopHost(0, 0s);
+  nodes.StopHost(0, 0s, drains);
   for (const size_t machine : {0, 1, 2}) nodes.StopMachine(machine, 0s);
   co_await nodes.AllStopWithin(kStayerSilenceMax + 15s);
 }
 
 TEST(Stopping, ItCanOnceAllThatItHasNotHeardAreLongSilent) {
-  PlaySeeds({.machines = 3, .coordinators = 1}, StopAllWithoutMetadata);
+  for (const bool drains : {false, true})
+    PlaySeeds({.machines = 3, .coordinators = 1}, std::bind_front(StopAllWithoutMetadata, drains));
 }
 
 // The first machine's drain waits for its worker, and keeps the host.

@@ -30,6 +30,9 @@ inline constexpr Duration kHostRestartMax = 60s;
 // A worker or host that has not said that it stops stays, until it has been silent for this long.
 inline constexpr Duration kStayerSilenceMax = 30s;
 
+// A host that does not drain stays at most this long for a coordinator that lacks the register.
+inline constexpr Duration kFarewellMax = kStayerSilenceMax + (2 * kStopSpread);
+
 // A node that reaches a coordinator has its news within this time.
 inline constexpr Duration kNodesHearWithin = 2 * kHeartbeatInterval;
 

@@ -24,6 +24,10 @@ pb::Peer PeerAt(const std::string& address) {
 // Its coordinator knows it only from the register, which has no addresses.
 bool IsUnheard(const pb::Peer& worker) { return worker.address().empty(); }
 
+bool LacksRegister(const pb::NoticeReply& word) {
+  return std::ranges::count(word.staying(), uint64_t{0}, &pb::Peer::id) > 0;
+}
+
 // Each worker that any host's last word has in that field.
 std::vector<pb::Peer> Named(const auto& hosts, const auto& field) {
   std::map<uint64_t, pb::Peer> by_id;
@@ -74,7 +78,7 @@ Task<> NoticeGiver::Follow(size_t index) {
   notice.set_from_your_node(index == node_.own_coordinator);
   notice.set_node(id_);
   for (;; co_await host_->Sleep(kHeartbeatInterval)) {
-    notice.set_needs_farewell(!hosts_[index].left());
+    notice.set_needs_farewell(!hosts_[index].left() || LacksRegister(hosts_[index].last_word));
     const Instant asked = host_->Now();
     notice.set_milliseconds_given((asked - given_at_.value_or(asked)) / 1ms);
     auto word = co_await Try(rpc_->Ask<pb::NoticeReply>(coordinator, notice, kNoticePatience));
@@ -93,6 +97,9 @@ void NoticeGiver::Note(MetadataHost& from, Instant asked, pb::NoticeReply word) 
   }
   if (from.last_word.has_started() && from.last_word.started() != word.started())
     from.new_until = now + kStayerSilenceMax;
+  // The others would wait out their notices if that were its last word.
+  if (!drains_ && word.others_listen() && LacksRegister(word))
+    ends_ = std::min(now + kStopSpread, *given_at_ + kFarewellMax);
   from.last_word = std::move(word);
   from.asked = asked;
   from.heard = now;
@@ -101,17 +108,21 @@ void NoticeGiver::Note(MetadataHost& from, Instant asked, pb::NoticeReply word) 
 
 Task<> NoticeGiver::Give(Duration limit) {
   given_at_ = host_->Now();
+  ends_ = *given_at_ + limit;
   TaskGroup telling(*host_);
   telling.Spawn(FollowHosts());
   telling.Spawn(TellOwnWorkers());
   telling.Spawn(WatchForAStop());
-  co_await WaitAtMost(*host_, DrainAndStay(), limit);
-  const bool time_is_up = host_->Now() - *given_at_ >= limit;
-  if (!drain_is_over_ || (time_is_up && co_await MustDrainAgain()))
+  co_await Race(*host_, DrainAndStay(), UntilTimeIsUp());
+  if (!drain_is_over_ || (host_->Now() >= ends_ && co_await MustDrainAgain()))
     host_->Log("drain_given_up", "its time is up");
   telling.Cancel();
   co_await ForEach(*host_, hosts_.size(), hosts_.size(),
                    [this](size_t index) { return TakeLeaveOf(index); });
+}
+
+Task<> NoticeGiver::UntilTimeIsUp() {
+  while (host_->Now() < ends_) co_await host_->Sleep(ends_ - host_->Now());
 }
 
 Task<> NoticeGiver::TakeLeaveOf(size_t index) {

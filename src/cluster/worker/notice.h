@@ -62,6 +62,7 @@ class NoticeGiver {
   Task<bool> MustDrainAgain();
   Task<> StayForOthers();
   Task<> DrainAndStay();
+  Task<> UntilTimeIsUp();
   Task<> TakeLeaveOf(size_t index);
 
   // A host whose last word is too old, as after a pause of this node, does not.
@@ -77,6 +78,7 @@ class NoticeGiver {
   std::vector<MetadataHost> hosts_;
   std::map<uint64_t, Instant> stopped_from_;  // By worker, while none says that it stays.
   std::optional<Instant> given_at_;
+  Instant ends_;  // Only a farewell without a drain can be prolonged.
   std::optional<Instant> all_stop_since_;
   bool drains_ = true;
   bool drain_is_over_ = false;
