@@ -16,6 +16,15 @@ constexpr const char* kNewerData =
     "it to answer, since it may hold data that is newer than the restored backup. `eshuf orphans "
     "--remove` gives up all such data";
 
+// Of `older`, those that still write and are of a kind that is awaited.
+Writers StillAwaited(Writers older, const Writers& writers, bool loads, bool others) {
+  std::erase_if(older, [&](const auto& writer) {
+    const bool is_awaited = writer.first.starts_with(keys::kLoads) ? loads : others;
+    return !is_awaited || !writers.contains(writer.first);
+  });
+  return older;
+}
+
 }  // namespace
 
 Task<> DrainWatch::FollowDrains() {
@@ -71,13 +80,10 @@ Task<> DrainWatch::Update() {
     }
     const bool awaits_only_loads = is_notice && writers_need_leavers;
     if (awaits_only_loads && only_one_leaves) continue;
-    Writers older = state.older_writers.value_or(writers);
     // A load may outlast any notice, so its blocks are copied like others. See unlisted.h.
     const bool loads_are_saved = is_notice && checked_from > state.began + kLoadsHearOfDrains;
-    std::erase_if(older, [&](const auto& writer) {
-      const bool is_load = writer.first.starts_with(keys::kLoads);
-      return !writers.contains(writer.first) || (is_load ? loads_are_saved : awaits_only_loads);
-    });
+    Writers older = StillAwaited(state.older_writers.value_or(writers), writers,
+                                 /*loads=*/!loads_are_saved, /*others=*/!awaits_only_loads);
     if (!older.empty()) state.waits_for = older.begin()->second + " to end";
     state.older_writers = std::move(older);
   }
