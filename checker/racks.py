@@ -1,6 +1,5 @@
 """Nodes in racks on this machine, each at a loopback address of its own. It needs no root."""
 
-import random
 import secrets
 import signal
 import subprocess
@@ -10,6 +9,7 @@ from pathlib import Path
 
 from checker.client import Client
 from checker.daemon import Daemon, wait_until
+from checker.loopback import reserve_network
 from checker.server import Server
 
 STOP_PATIENCE_S = 600
@@ -26,7 +26,7 @@ class Racks:
         flags: Sequence[str],
         environment: Mapping[str, str],
     ) -> None:
-        network = f"127.{random.randrange(128, 255)}.{random.randrange(256)}"
+        network = reserve_network()
         hosts = [f"{network}.{number}" for number in (1, 2, 3)]
         secret = folder / "secret"
         secret.touch(0o600)

@@ -5,12 +5,12 @@ import contextlib
 import http.client
 import json
 import os
-import random
 import ssl
 import subprocess
 
 import pytest
 
+from checker.loopback import reserve_network
 from harness import Cluster, Eshuf, Process, assert_output, wait_until, write_records
 
 RECORDS = [b"%d\n" % number for number in range(5000)]
@@ -84,7 +84,7 @@ class Nodes(Eshuf):
     def __init__(self, folder, named):
         super().__init__()
         self.folder = folder
-        self.network = f"127.{random.randrange(128, 255)}.{random.randrange(256)}"
+        self.network = reserve_network()
         self.hosts = [self.host(index) for index in range(named)]
         self.secret = folder / "secret"
         self.secret.write_text(os.urandom(16).hex())

@@ -1,7 +1,6 @@
 """Nodes that are drained by the rack or at SIGTERM, are in maintenance, or are forgotten."""
 
 import os
-import random
 import shutil
 import signal
 import subprocess
@@ -9,6 +8,7 @@ import subprocess
 import pytest
 
 import reference
+from checker.loopback import reserve_network
 from harness import Eshuf, Process, wait_until
 
 RECORDS = [b"%d\n" % number for number in range(200_000)]
@@ -67,7 +67,7 @@ class Racks(Eshuf):
 @pytest.fixture
 def start_racks(tmp_path):
     """Starts so many nodes with workers, each with those flags, and loads a dataset."""
-    racks = Racks(tmp_path, f"127.{random.randrange(128, 255)}.{random.randrange(256)}")
+    racks = Racks(tmp_path, reserve_network())
 
     def start(count, *flags):
         for index in range(count + 1):

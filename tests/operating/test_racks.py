@@ -3,12 +3,12 @@
 import collections
 import json
 import os
-import random
 import signal
 import subprocess
 
 import pytest
 
+from checker.loopback import reserve_network
 from harness import Eshuf, wait_until
 
 # The first three hold the metadata.
@@ -17,7 +17,7 @@ RACKS = ["a", "a", "b", "b", "c", "c"]
 
 @pytest.fixture
 def nodes(tmp_path):
-    network = f"127.{random.randrange(128, 255)}.{random.randrange(256)}"
+    network = reserve_network()
     addresses = [f"{network}.{100 + index}" for index in range(len(RACKS))]
     secret = tmp_path / "secret"
     secret.write_text(os.urandom(16).hex())
