@@ -137,7 +137,7 @@ Task<> ClusterUp(Host& host, const LaunchFolder& folder, LocalClusterOptions opt
       options, running);
   if (stored && !running) co_await CheckEtcdProgram(host, folder, settings, folder.ReadSecret());
   if (settings != stored) folder.WriteSettings(settings);
-  folder.RaiseSettings();
+  folder.RaiseSettings(settings);
 
   Result<> started = co_await Try(StartAndAwaitReady(host, folder));
   if (!started.ok() && !running) co_await StopProcesses(host, folder);

@@ -88,7 +88,7 @@ bool HasMember(const LaunchFolder& folder, const std::optional<Settings>& stored
 }
 
 void Remember(const LaunchFolder& folder, const Settings& settings, const std::string& secret) {
-  const std::optional<Settings> stored = folder.FindSettings();
+  std::optional<Settings> stored = folder.FindSettings();
   if (stored && stored->local) {
     throw Error(ErrorKind::kConflict, "{} belongs to `eshuf cluster up`", folder.path().string());
   }
@@ -99,10 +99,12 @@ void Remember(const LaunchFolder& folder, const Settings& settings, const std::s
                 folder.path().string(), stored->etcd.at(stored->named_host),
                 fmt::join(stored->etcd, ","));
   }
-  // Nothing is written on an ordinary restart, so that a node starts on a full disk.
+  // Nothing is written on an ordinary restart, so that a node starts on a full disk. What an
+  // earlier release did not store is no change.
+  if (stored && folder.HasEarlierVersion()) stored->machine_is_given = settings.machine_is_given;
   if (!stored || folder.ReadSecret() != secret) folder.WriteSecret(secret);
   if (settings != stored) folder.WriteSettings(settings);
-  folder.RaiseSettings();
+  folder.RaiseSettings(settings);
 }
 
 // Until this metadata host's name is known to lead to another machine, while the node's processes

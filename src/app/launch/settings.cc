@@ -99,7 +99,9 @@ std::optional<Settings> LaunchFolder::FindSettings() const {
       throw Error(ErrorKind::kInvalid, "{} was written by another version of eshuf", file.string());
     }
     auto settings = stored.get<Settings>();
-    settings.machine_is_given = stored.value(kMachineIsGiven, false);
+    // Earlier releases did not say, but only --machine gives a node another name than its host's.
+    settings.machine_is_given = stored.value(
+        kMachineIsGiven, !settings.local && settings.machine != settings.advertised_host);
     settings.rack = stored.value(kRack, "");
     settings.forget_after_seconds = stored.value(kForgetAfter, uint64_t{0});
     return settings;
@@ -126,10 +128,10 @@ bool LaunchFolder::HasEarlierVersion() const {
          kSettingsVersion;
 }
 
-void LaunchFolder::RaiseSettings() const {
+void LaunchFolder::RaiseSettings(const Settings& settings) const {
   if (!HasEarlierVersion()) return;
   try {
-    WriteSettings(ReadSettings());
+    WriteSettings(settings);
   } catch (const Error&) {
     return;  // A full disk must still serve, and the next start tries again.
   }

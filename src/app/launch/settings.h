@@ -75,8 +75,8 @@ class LaunchFolder {
   [[nodiscard]] Settings ReadSettings() const;  // Throws kNotFound.
   void WriteSettings(const Settings& settings) const;
   [[nodiscard]] bool HasEarlierVersion() const;
-  // Gives stored settings this release's version, unless the disk takes no writes.
-  void RaiseSettings() const;
+  // Replaces an earlier version's settings with these, unless the disk takes no writes.
+  void RaiseSettings(const Settings& settings) const;
 
   // As release 0.2.0 left it, or else as it was when the folder was made.
   [[nodiscard]] std::optional<std::string> FirstNamePrefix() const;
