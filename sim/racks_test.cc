@@ -3,10 +3,12 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <nlohmann/json.hpp>
 #include <ranges>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "cluster/placement/topology.h"
 #include "sim/beds.h"
@@ -80,6 +82,38 @@ Task<> LoseTwoRacks(Cluster& cluster, ApiClient& api) {
 
 TEST(Racks, TwoAreLostAtOnceAndNoBlockIs) {
   EXPECT_EQ(Play(1, {.machines = 20}, LoseTwoRacks).violation, "");
+}
+
+// Takes epochs without spares until the cluster has one wait, and then loses the first racks.
+Task<> FillRacksWithoutSpares(size_t racks, size_t lost, Cluster& cluster, ApiClient& api) {
+  co_await DealToRacks(cluster, racks);
+  co_await AddDataset(api, "data", 300'000, 60);
+  std::vector<std::string> jobs;
+  for (;; co_await cluster.client.Sleep(1s)) {
+    const nlohmann::json request{{"datasets", {"data"}}, {"seed", jobs.size()}, {"spare", false}};
+    const std::string job = (co_await api.Post("/v1/jobs", request)).at("job");
+    co_await cluster.client.Sleep(5s);
+    if ((co_await api.Get("/v1/jobs/" + job)).at("state") != "committed") break;
+    jobs.push_back(job);
+  }
+  EXPECT_GE(jobs.size(), 15);
+  const size_t segments = PlacesOf(cluster, "/s-").size();
+  for (size_t rack = 0; rack < lost; ++rack) InRack(cluster, fmt::format("r{}", rack), Destroy);
+  co_await cluster.client.Sleep(10min);
+  const nlohmann::json healing = co_await api.Get("/v1/healing");
+  EXPECT_EQ(healing.at("blobs_lost"), 0);
+  EXPECT_EQ(healing.at("dataset_copies_missing"), 0);
+  EXPECT_GE(PlacesOf(cluster, "/s-").size(), segments);
+}
+
+TEST(Racks, EpochsWithoutSparesLeaveRoomForTheirLoss) {
+  ClusterPlan plan{.machines = 12, .worker_memory_bytes = 22'000'000};
+  plan.disk_bytes.assign(plan.machines, 2'000'000);
+  for (size_t racks = 1; racks <= 4; ++racks) {
+    SCOPED_TRACE(racks);
+    const size_t lost = std::min<size_t>(plan.copies, racks - 1);
+    EXPECT_EQ(Play(1, plan, std::bind_front(FillRacksWithoutSpares, racks, lost)).violation, "");
+  }
 }
 
 // One dataset is healed without the rack, and the other is loaded without it.

@@ -5,6 +5,7 @@
 #include <numeric>
 #include <ranges>
 #include <set>
+#include <string>
 #include <string_view>
 #include <utility>
 
@@ -16,7 +17,8 @@ namespace {
 // For uneven placement, for a rebuild's runs, and for epochs that the healer has not seen yet.
 constexpr double kRebuildSlack = 1.25;
 
-// A machine with so many times the disk of all smaller ones together is not made up for by them.
+// A machine or rack with so many times the disk of all smaller ones together is not made up for by
+// them.
 constexpr double kFarLarger = 4;
 
 // A worker is near enough to its share within a quarter of it and a few blocks.
@@ -28,6 +30,55 @@ uint64_t Tolerance(const Member& worker, const WorkerSpace& space, uint64_t shar
 std::vector<WorkerId> Without(std::vector<WorkerId> workers, WorkerId one) {
   std::erase(workers, one);
   return workers;
+}
+
+// A group is a machine or a rack. One of them is always taken to remain.
+RoomKept RoomForLossOf(const std::string& (Member::*group_of)() const, const Roster& roster,
+                       uint64_t bytes, const std::map<WorkerId, uint64_t>& stored,
+                       uint32_t losses) {
+  std::map<const Disks::Disk*, double> tenants;
+  for (const Member* worker : roster.Usable()) ++tenants[&roster.disks().Of(worker->id())];
+  std::map<std::string_view, double> by_group;
+  std::map<std::string_view, double> stored_on;
+  for (const Member* worker : roster.Usable()) {
+    const Disks::Disk& disk = roster.disks().Of(worker->id());
+    by_group[(worker->*group_of)()] += static_cast<double>(disk.total_bytes) / tenants[&disk];
+    if (const auto held = stored.find(worker->id()); held != stored.end()) {
+      stored_on[(worker->*group_of)()] += static_cast<double>(held->second);
+    }
+  }
+  // The loss of one that is far larger than all the others is never made up for.
+  const auto sum = [](auto&& sizes) { return std::accumulate(sizes.begin(), sizes.end(), 1.0); };
+  double giant = 0;
+  const auto largest =
+      std::ranges::max_element(by_group, {}, [](const auto& one) { return one.second; });
+  if (by_group.size() > 1 &&
+      largest->second > kFarLarger * (sum(by_group | std::views::values) - largest->second)) {
+    giant = largest->second;
+    stored_on.erase(largest->first);
+    by_group.erase(largest);
+  }
+  std::multiset<double> held;
+  for (const auto& [group, its_bytes] : stored_on) held.insert(its_bytes);
+  double on_fullest = 0;
+  std::multiset<double> left;
+  for (const auto& [group, capacity] : by_group) left.insert(capacity);
+  double lost = 0;
+  double last_lost = 0;
+  for (uint32_t counted = 0; counted < losses && left.size() > (giant > 0 ? 0 : 1); ++counted) {
+    last_lost = left.extract(--left.end()).value();
+    lost += last_lost;
+    if (!held.empty()) on_fullest += held.extract(--held.end()).value();
+  }
+  const double kept = giant + sum(left);
+  const double to_rebuild =
+      kRebuildSlack * std::max(on_fullest, static_cast<double>(bytes) * lost / (lost + kept));
+  // Disks that could not take it even if empty are better used for the datasets' copies. So
+  // are far smaller ones, which would stop all loads while the large ones are nearly empty.
+  if (losses > 1 && (to_rebuild > kept || last_lost > kFarLarger * kept)) {
+    return RoomForLossOf(group_of, roster, bytes, stored, losses - 1);
+  }
+  return {.share = std::min(to_rebuild / kept, 1.0), .bytes_max = to_rebuild};
 }
 
 }  // namespace
@@ -56,49 +107,12 @@ std::vector<uint64_t> FairShares(std::span<const WorkerSpace> workers) {
 RoomKept RoomToKeepFree(const Roster& roster, uint64_t bytes,
                         const std::map<WorkerId, uint64_t>& stored, uint32_t losses) {
   if (bytes == 0) return {};
-  std::map<const Disks::Disk*, double> tenants;
-  for (const Member* worker : roster.Usable()) ++tenants[&roster.disks().Of(worker->id())];
-  std::map<std::string_view, double> by_machine;
-  std::map<std::string_view, double> stored_on;
-  for (const Member* worker : roster.Usable()) {
-    const Disks::Disk& disk = roster.disks().Of(worker->id());
-    by_machine[worker->machine()] += static_cast<double>(disk.total_bytes) / tenants[&disk];
-    if (const auto held = stored.find(worker->id()); held != stored.end()) {
-      stored_on[worker->machine()] += static_cast<double>(held->second);
-    }
-  }
-  // The loss of one that is far larger than all the others is never made up for.
-  const auto sum = [](auto&& sizes) { return std::accumulate(sizes.begin(), sizes.end(), 1.0); };
-  double giant = 0;
-  const auto largest =
-      std::ranges::max_element(by_machine, {}, [](const auto& one) { return one.second; });
-  if (by_machine.size() > 1 &&
-      largest->second > kFarLarger * (sum(by_machine | std::views::values) - largest->second)) {
-    giant = largest->second;
-    stored_on.erase(largest->first);
-    by_machine.erase(largest);
-  }
-  std::multiset<double> held;
-  for (const auto& [machine, its_bytes] : stored_on) held.insert(its_bytes);
-  double on_fullest = 0;
-  std::multiset<double> left;
-  for (const auto& [machine, capacity] : by_machine) left.insert(capacity);
-  double lost = 0;
-  double last_lost = 0;
-  for (uint32_t counted = 0; counted < losses && left.size() > (giant > 0 ? 0 : 1); ++counted) {
-    last_lost = left.extract(--left.end()).value();
-    lost += last_lost;
-    if (!held.empty()) on_fullest += held.extract(--held.end()).value();
-  }
-  const double kept = giant + sum(left);
-  const double to_rebuild =
-      kRebuildSlack * std::max(on_fullest, static_cast<double>(bytes) * lost / (lost + kept));
-  // Disks that could not take it even if empty are better used for the datasets' copies. So
-  // are far smaller ones, which would stop all loads while the large ones are nearly empty.
-  if (losses > 1 && (to_rebuild > kept || last_lost > kFarLarger * kept)) {
-    return RoomToKeepFree(roster, bytes, stored, losses - 1);
-  }
-  return {.share = std::min(to_rebuild / kept, 1.0), .bytes_max = to_rebuild};
+  const RoomKept machines = RoomForLossOf(&Member::machine, roster, bytes, stored, losses);
+  const RoomKept racks = RoomForLossOf(&Member::rack, roster, bytes, stored, losses);
+  // All of every disk would stop all work, and still not make up for a rack.
+  if (racks.share >= 1) return machines;
+  return {.share = std::max(machines.share, racks.share),
+          .bytes_max = std::max(machines.bytes_max, racks.bytes_max)};
 }
 
 bool Balance::Weigh(const StoredBytesByWorker& stored) {

@@ -33,7 +33,8 @@ std::vector<uint64_t> FairShares(std::span<const WorkerSpace> workers);
 enum class Moves : uint8_t { kNone, kWithinSets, kAllButHomes, kAll };
 
 // What must stay free, so that the others can take what the `losses` largest or fullest machines
-// have of `bytes` that have only one copy. `stored` says where those lie, as far as that is known.
+// or racks have of `bytes` that have only one copy. `stored` says where those lie, as far as that
+// is known.
 RoomKept RoomToKeepFree(const Roster& roster, uint64_t bytes,
                         const std::map<WorkerId, uint64_t>& stored, uint32_t losses);
 
