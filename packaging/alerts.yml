@@ -39,8 +39,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "etcd is out of space, and refuses writes."
+      - alert: EshufNoCoordinatorReady
+        expr: max(eshuf_coordinator_ready) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No coordinator takes jobs, as when the metadata is lost. `eshuf health` says why."
       - alert: EshufCoordinatorDown
-        expr: max by (coordinator) (eshuf_coordinator_ready) == 0
+        expr: max by (coordinator) (eshuf_coordinator_ready) == 0 and on () max(eshuf_coordinator_ready) == 1
         for: 5m
         labels: {severity: warning}
         annotations:

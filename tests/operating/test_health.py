@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 from nodes import etcd_request
+from restoring import lose_metadata
 
 from harness import ROOT, Team, wait_until
 
@@ -42,6 +43,22 @@ def metrics(cluster):
     return {line.split()[0]: float(line.split()[1]) for line in lines if line[0] != "#"}
 
 
+def readiness(cluster):
+    return [value for name, value in metrics(cluster).items() if "coordinator_ready" in name]
+
+
+def test_no_coordinator_is_ready_while_the_metadata_is_lost(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    cluster.run("dataset", "add", "text", "-", input=b"a\nb\n")
+    cluster.run("backup", tmp_path / "backup.json")
+    assert readiness(cluster) == [1, 1]
+    lose_metadata(cluster)
+    assert readiness(cluster) == [0, 0]
+    assert b"0 of 2 ready" in cluster.attempt("health").stdout
+    cluster.run("restore", tmp_path / "backup.json")
+    wait_until(lambda: readiness(cluster) == [1, 1], "both are ready")
+
+
 def test_health_names_each_kind_of_lost_process(start_cluster):
     cluster = start_cluster()
     cluster.run("dataset", "add", "text", "-", input=b"a\nb\n")
@@ -62,6 +79,7 @@ def test_health_names_each_kind_of_lost_process(start_cluster):
     await_problem(cluster, "no quorum")
     scraped = metrics(cluster)
     assert scraped["eshuf_metadata_quorum{}"] == scraped["eshuf_healthy{}"] == 0
+    assert readiness(cluster) == [0, 0]
     with cluster.start("jobs") as waiting:
         assert b"quorum" in waiting.stderr.readline()
         cluster.etcd[1].resume()
@@ -212,6 +230,7 @@ HEALTHY = {
     "eshuf_metadata_full": 0,
     'eshuf_metadata_member_voting{member="a"}': 1,
     'eshuf_coordinator_ready{coordinator="a"}': 1,
+    'eshuf_coordinator_ready{coordinator="b"}': 1,
     "eshuf_workers_silent": 0,
     'eshuf_processes{version="1"}': 5,
     "eshuf_blobs_lost": 0,
@@ -231,6 +250,7 @@ TROUBLES = {
     "EshufMetadataMemberDown": {'eshuf_metadata_member_voting{member="a"}': 0},
     "EshufMetadataFull": {"eshuf_metadata_full": 1},
     "EshufCoordinatorDown": {'eshuf_coordinator_ready{coordinator="a"}': 0},
+    "EshufNoCoordinatorReady": {f'eshuf_coordinator_ready{{coordinator="{c}"}}': 0 for c in "ab"},
     "EshufWorkersSilent": {"eshuf_workers_silent": 2},
     "EshufVersionsDiffer": {'eshuf_processes{version="2"}': 1},
     "EshufBlobsLost": {"eshuf_blobs_lost": 1},

@@ -33,7 +33,7 @@ Task<HttpResponse> Health(CoordinatorContext& coordinator, const ApiCall& /*call
 Task<HttpResponse> Readiness(CoordinatorContext& coordinator, const Presence& presence,
                              const ApiCall& call) {
   co_await coordinator.catalog.Ping();
-  if (!presence.IsFit(presence.self())) {
+  if (!presence.IsReady()) {
     throw Error(ErrorKind::kUnavailable,
                 "this coordinator is starting, or cut off from the workers");
   }

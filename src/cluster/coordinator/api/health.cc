@@ -57,6 +57,9 @@ class Look {
     steps.Spawn(Paths());
     steps.Spawn(OtherReleases());
     co_await steps.Join();
+    for (json& each : health_["coordinators"]) {
+      if (!has_metadata_ && each["state"] == "ready") each["state"] = "not ready";
+    }
     Workers();
     Racks();
     Machines();
@@ -260,13 +263,15 @@ class Look {
 
   Task<> Losses() {
     co_await RequireNoRestore(coordinator_->catalog.meta);
+    const Result<> found = co_await Try(coordinator_->gatekeeper.RequireMetadata());
+    has_metadata_ = found.ok();
     if (const size_t orphans = co_await losses_->CountOrphans(*coordinator_); orphans > 0) {
       Problem(
           "datasets or epochs on the workers that the metadata does not know: {}. Restore the "
           "newest backup, which may bring them back. `eshuf orphans` lists them",
           orphans);
     } else {
-      co_await coordinator_->gatekeeper.RequireMetadata();
+      found.ThrowIfFailed();
     }
   }
 
@@ -341,6 +346,7 @@ class Look {
   const Board* board_;
   LossWatch* losses_;
   SourceWatch* sources_;
+  bool has_metadata_ = false;  // It has a quorum, and is neither lost nor being restored.
   std::vector<std::string> expired_;
   std::vector<std::string> early_;
   std::vector<std::string> misnamed_;

@@ -39,7 +39,7 @@ Task<pb::ProbeReply> Presence::Answer(const pb::Probe& probe) {
   reply.set_certificate_misnamed(coordinator_->options.certificate.misnamed);
   reply.set_workers_live(coordinator_->fleet.roster.Usable().size());
   reply.set_shelf_is_full(coordinator_->documents.shelves().is_full());
-  reply.set_ready(IsFit(self()));
+  reply.set_ready(IsReady());
   reply.set_unix_seconds(coordinator_->host.UnixSeconds());
   co_return reply;
 }
@@ -92,6 +92,7 @@ Task<> Presence::Register(int64_t& lease) {
   MetaStore& meta = coordinator_->catalog.meta;
   if (lease == 0 || !co_await meta.RenewLease(lease))
     lease = co_await meta.GrantLease(kCoordinatorLease);
+  lease_ends_ = coordinator_->host.Now() + kCoordinatorLease;
   self_.set_workers(WorkersHeard());
   const auto shown = board_->coordinators().find(self());
   if (shown != board_->coordinators().end() && shown->second->workers() == self_.workers()) {
@@ -166,6 +167,8 @@ bool Presence::IsFit(uint64_t incarnation) const {
            return Matches(found->second->workers(), other.second->workers());
          });
 }
+
+bool Presence::IsReady() const { return IsFit(self()) && coordinator_->host.Now() < lease_ends_; }
 
 bool Presence::IsJanitor() const {
   return !board_->coordinators().empty() && board_->coordinators().begin()->first == self();

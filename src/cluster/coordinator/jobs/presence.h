@@ -32,6 +32,9 @@ class Presence {
   // that hears most. One that is cut off from the workers is not fit to drive jobs.
   [[nodiscard]] bool IsFit(uint64_t incarnation) const;
 
+  // Whether this one is fit, and has lately reached etcd. Without that its board is out of date.
+  [[nodiscard]] bool IsReady() const;
+
   // Whether this is the one that does the cluster's chores. For a moment two may think so.
   [[nodiscard]] bool IsJanitor() const;
 
@@ -75,6 +78,7 @@ class Presence {
   CoordinatorContext* coordinator_;
   Board* board_;
   pb::CoordinatorRecord self_;
+  Instant lease_ends_;
   Instant heard_as_many_at_;  // As the colleagues, or over half.
   std::set<uint64_t> evicted_;
   std::map<uint64_t, Colleague> colleagues_;
