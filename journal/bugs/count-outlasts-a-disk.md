@@ -15,4 +15,4 @@ Those cannot go into a hash that all coordinators must share, so every count is 
 **Cost.** One count a second for each epoch whose status is asked for. It calls no worker that is sound and has shown its copies.
 
 **What was left out.** Drains are not in the hash. A drain takes no copy away, and each new one would reopen those that have ended.
-So after `undrain`, a cluster that then owes one more copy can pass `health` until the healer's next look.
+An `undrain` that calls for one more copy is [noticed in another way](health-passes-after-copies-are-raised.md).

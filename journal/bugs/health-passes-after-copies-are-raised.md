@@ -6,10 +6,11 @@
 
 **Cause.** The old healer's claim outlives it, and no worker had changed, so its last report still counted as current.
 
-**Fix.** A report says for how many copies it was made. It is not current for a coordinator that wants more.
+**Fix.** A report says how many copies datasets were owed when all was checked. It is not current for a coordinator that finds more owed, and the healer then checks again.
+At first it held only the flag's number. A developer (a model) saw that `undrain` can also raise what is owed, and `health` then passed too.
 
 **What else was weighed.** The number could be part of the situation's hash. But drains go by that hash too, and would stand still while the hosts restart one by one with different numbers.
 
-**Test.** `test_health_does_not_pass_by_the_earlier_number`.
+**Tests.** `tests/faults/test_raised_copies.py`.
 
 **Cost.** While the hosts have different numbers, `health` fails on those with more than the healer's.

@@ -302,7 +302,7 @@ class Look {
     for (const Instant deadline = host.Now() + kReportPatience;;
          co_await host.Sleep(kPauseBeforeRetry)) {
       json report = co_await ReadReport(coordinator_->catalog.meta, coordinator_->fleet.roster,
-                                        coordinator_->options.copies);
+                                        coordinator_->options.DocumentCopies());
       if (report.at("current") == true || board_->HasLargeJobRunning() || host.Now() >= deadline)
         co_return report;
     }

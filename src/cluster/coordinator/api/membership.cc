@@ -173,7 +173,7 @@ class Membership {
       co_return;
     }
     Result<nlohmann::json> report =
-        co_await Try(ReadReport(*meta_, *roster_, coordinator_->options.copies));
+        co_await Try(ReadReport(*meta_, *roster_, coordinator_->options.DocumentCopies()));
     drains_ = report.ok() ? report.value().at("drains") : nlohmann::json::object();
   }
 
@@ -199,8 +199,8 @@ class Membership {
 
   Task<> Forget() {
     std::map<WorkerId, std::string> workers = Forgettable();
-    if (workers.empty() ||
-        !NothingIsMissing(co_await ReadReport(*meta_, *roster_, coordinator_->options.copies)))
+    if (workers.empty() || !NothingIsMissing(co_await ReadReport(
+                               *meta_, *roster_, coordinator_->options.DocumentCopies())))
       co_return;
     const std::map<WorkerId, std::string> still = Forgettable();
     std::erase_if(workers, [&](const auto& one) { return !still.contains(one.first); });

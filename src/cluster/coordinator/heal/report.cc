@@ -107,7 +107,7 @@ Task<nlohmann::json> ReadReport(MetaStore& meta, const Roster& roster, uint32_t 
   const auto is_of_now = [&](const nlohmann::json& finding) {
     return situation && finding.value("situation", nlohmann::json()) == ToJson(situation);
   };
-  report["current"] = is_of_now(report) && report.value("copies", 0U) >= copies;
+  report["current"] = is_of_now(report) && report.value("copies", 0U) >= roster.CopiesOwed(copies);
   report.erase("situation");
   report.erase("copies");
   if (report["current"] == false) {

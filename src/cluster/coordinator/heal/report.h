@@ -60,7 +60,7 @@ using DrainStates = std::map<std::string, DrainState>;  // As ListDrains.
 
 struct HealingReport {
   std::optional<Situation> situation;  // The latest in which everything has been checked.
-  uint32_t copies = 0;                 // The healer's --copies.
+  uint32_t copies = 0;                 // That datasets were then owed.
   uint64_t checked = 0;
   uint64_t to_check = 0;
   Shortfall left;
@@ -89,9 +89,9 @@ class ReportWriter {
 Task<std::set<std::string>> ReadDamaged(MetaStore& meta);
 
 // The body of GET /v1/healing. A report that was made in another situation than this coordinator
-// sees, or for fewer `copies`, is not `current`, and has everything `to_check`. Throws kUnavailable
-// before the first report, and for an old one if this coordinator seems cut off, so that the client
-// asks another.
+// sees, or for fewer copies than datasets are owed of `copies`, is not `current`, and has
+// everything `to_check`. Throws kUnavailable before the first report, and for an old one if this
+// coordinator seems cut off, so that the client asks another.
 Task<nlohmann::json> ReadReport(MetaStore& meta, const Roster& roster, uint32_t copies);
 
 }  // namespace eshuf

@@ -265,11 +265,14 @@ class Rounds {
 
   Task<> FollowSituation() {
     const std::optional<Situation> situation = co_await ReadSituation(*meta_, *roster_);
-    if (!situation || situation == checked_in_) co_return;
+    const uint32_t owed = roster_->CopiesOwed(coordinator_->options.DocumentCopies());
+    checked_for_ = std::min(checked_for_, owed);
+    if (!situation || (situation == checked_in_ && owed == checked_for_)) co_return;
     checked_in_.reset();
     co_await Refresh();
     (void)co_await Try(newer_data_.Follow());  // etcd may be full.
     checked_in_ = situation;
+    checked_for_ = owed;
   }
 
   Task<> RescueUnlisted() { co_await unlisted_.Run(); }
@@ -342,7 +345,7 @@ class Rounds {
   Task<> Review() {
     const Instant now = host_->Now();
     HealingReport report{.situation = checked_in_,
-                         .copies = coordinator_->options.copies,
+                         .copies = checked_for_,
                          .to_check = agenda_->looks_due() + healer_.rereading.size(),
                          .bytes_copied = healer_.copier.bytes_copied(),
                          .drains = drains_.states()};
@@ -397,12 +400,13 @@ class Rounds {
   Instant quiet_from_ = host_->Now() + kQuietAfter;
   FleetState state_{};
   std::optional<Situation> checked_in_;
+  uint32_t checked_for_ = 0;  // Copies that datasets are owed.
   TaskGroup rebuilds_{*host_};
 };
 
 Task<HttpResponse> GetReport(CoordinatorContext& coordinator, const ApiCall& /*call*/) {
   nlohmann::json report = co_await ReadReport(coordinator.catalog.meta, coordinator.fleet.roster,
-                                              coordinator.options.copies);
+                                              coordinator.options.DocumentCopies());
   report.erase(kBytesOutOfReach);
   co_return JsonResponse(report);
 }
