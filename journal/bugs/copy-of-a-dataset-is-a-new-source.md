@@ -23,3 +23,6 @@ and a folder has the wider rule already.
 **What the next tester (a model) found in the fix.** A holdout by position was no reason to refuse, so a divided copy gave 44 of 89 held-out records. One input stood for two datasets with its records.
 The error named one dataset and one input, although the flag covers all, so its advice could bring an excluded record back. The guess by a file's name refused other data even with the flag, and is gone.
 The flag did nothing after a folder. Each now has a test. Six older cases passed on the new error's words, and now give the flag, so that they test the guesses again.
+
+**And the one after that.** The older refusal, for sources without names, now advised the flag too, but still named one source and one input. Both refusals are now one, which lists all.
+That tester calls one changed test less strict: a changed file under its old name in another folder is now refused only without the flag.

@@ -88,3 +88,18 @@ def test_a_new_source_may_have_the_file_names_of_a_deleted_one(cluster, tmp_path
         part.rename(tmp_path / "books" / part.name).write_text(f"book {number}\n")
     cluster.run("shuffle", tmp_path / "books", *after, "--new-sources")
     assert len([*open_folder(tmp_path / "out")]) == 2
+
+
+def test_the_refusal_after_a_folder_names_all_too(cluster, name, tmp_path):
+    for each, count in ("code", 1), ("web", 2), ("books", 3), ("maths", 4), ("news", 5):
+        write_records(tmp_path / each, [f"{each} {x}\n".encode() for x in range(100 * count)])
+    names = {f"{name}-{each}": each for each in ("code", "web", "books")}
+    for dataset, file in names.items():
+        cluster.run("dataset", "add", dataset, tmp_path / file)
+    job = cluster.shuffle(*names, "--seed=1", "--repeat=1,0.5,0.5")
+    shuffle = "shuffle", "--seed=1", "code"
+    cluster.run(*shuffle, "--epoch=1", "--after", job, "-ofirst", cwd=tmp_path)
+    said = cluster.fail(
+        *shuffle, "maths", "news", "--epoch=2", "--after=./first", "-onext", cwd=tmp_path
+    )
+    assert all(each in said for each in ["200 records", "300 records", "maths, news"]), said

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/multiprecision/cpp_int.hpp>
 #include <list>
+#include <map>
 #include <set>
 #include <utility>
 #include <vector>
@@ -130,61 +131,54 @@ bool HasHistory(const Source& source, const pb::Mixture& mix) {
 void RefuseChangedSources(const EarlierEpoch& earlier, const pb::Mixture& mix) {
   const pb::Mixture& before = earlier.recipe.mix;
   std::set<std::string> names;
-  std::set<uint64_t> named;
+  std::set<uint64_t> known;
   for (const auto& [name, fingerprint] : NamesOf(before)) {
     names.insert(name);
-    named.insert(fingerprint);
+    known.insert(fingerprint);
   }
-  std::set<uint64_t> known = named;
   for (const Source& source : before.resting()) known.insert(source.fingerprint());
-  for (const Source& source : mix.sources()) named.insert(source.fingerprint());
-  // Folders, and jobs of 0.4.0, do not name their resting sources.
-  const auto nameless = std::ranges::find_if(before.resting(), [&](const Source& source) {
-    return HasHistory(source, before) && !named.contains(source.fingerprint());
-  });
   for (const Source& source : mix.sources()) {
-    if (known.contains(source.fingerprint())) continue;
-    if (names.contains(source.name())) {
-      throw Error(ErrorKind::kInvalid,
-                  "{0} has other records than it had in the run of {1}, so what that run excluded "
-                  "or used would come again. Put the earlier data back. Or, to begin {0} anew, "
-                  "give it another name and exclude records by their new numbers",
-                  source.name(), earlier.job);
-    }
-    if (nameless == before.resting().end() || earlier.others_are_new) continue;
+    if (known.contains(source.fingerprint()) || !names.contains(source.name())) continue;
     throw Error(ErrorKind::kInvalid,
-                "{} knows what was used or excluded of an earlier source of {} records, but "
-                "not its name, so {} "
-                "may be that source with other records. Name the earlier source too, with a "
-                "repeat that takes a few of its records. For other data, give `shuffle` "
-                "--new-sources, or `submit` after a job that knows the name",
-                earlier.job, nameless->records(), source.name());
+                "{0} has other records than it had in the run of {1}, so what that run excluded "
+                "or used would come again. Put the earlier data back. Or, to begin {0} anew, "
+                "give it another name and exclude records by their new numbers",
+                source.name(), earlier.job);
   }
 }
 
-// No rule of paths can tell a new source from a changed or divided copy of one that is missing.
+// Only a name can tell a new source from a changed or divided copy of one that is missing. Folders
+// and jobs of 0.4.0 do not name their resting sources, and a path is no dataset's name.
 void RefuseDisguisedSources(const EarlierEpoch& earlier, const pb::Mixture& mix) {
-  const std::list<Source> all = LeftBy(earlier);
-  std::list<Source> missing = all;
+  std::list<Source> missing = LeftBy(earlier);
+  std::set<uint64_t> known;
+  for (const Source& source : missing) known.insert(source.fingerprint());
+  std::map<uint64_t, std::string> names;
+  for (const auto& [name, fingerprint] : NamesOf(earlier.recipe.mix)) names[fingerprint] = name;
   std::vector<std::string> unknown;
   for (const Source& source : mix.sources()) {
     const auto same = std::ranges::find(missing, source.fingerprint(), &Source::fingerprint);
     if (same != missing.end()) missing.erase(same);
-    if (std::ranges::count(all, source.fingerprint(), &Source::fingerprint) == 0)
-      unknown.push_back(source.name());
+    if (!known.contains(source.fingerprint())) unknown.push_back(source.name());
   }
   std::vector<std::string> at_stake;
   for (const Source& source : missing) {
     if (!HasHistory(source, earlier.recipe.mix)) continue;
-    at_stake.push_back(source.name().empty() ? fmt::format("one of {} records", source.records())
-                                             : source.name());
+    const auto name = names.find(source.fingerprint());
+    if (name == names.end()) {
+      at_stake.push_back(
+          fmt::format("one of which it knows {} records but not its name", source.records()));
+    } else if (earlier.names_differ) {
+      at_stake.push_back(source.name().empty() ? name->second : source.name());
+    }
   }
   if (unknown.empty() || at_stake.empty()) return;
   throw Error(ErrorKind::kInvalid,
               "the run of {} has used, excluded or held out some records of sources that no input "
               "equals: {}. Those would come if a changed copy, or a part, is among the inputs that "
-              "it does not know: {}. Name each such source unchanged and as one input, such as a "
-              "folder or a quoted glob. If all those inputs are other data, add --new-sources",
+              "it does not know: {}. Name each such source too, unchanged and as one input, with a "
+              "repeat that takes a few of its records. If all those inputs are other data, give "
+              "`shuffle` --new-sources, or `submit` after a job that knows the names",
               earlier.job, fmt::join(at_stake, ", "), fmt::join(unknown, ", "));
 }
 
@@ -226,7 +220,7 @@ void CheckCanFollow(const EarlierEpoch& earlier, std::string_view seed, uint64_t
 void GoOnAfter(const EarlierEpoch& earlier, bool takes_rest, pb::Mixture& mix) {
   KeepHoldout(earlier, mix);
   RefuseChangedSources(earlier, mix);
-  if (earlier.names_differ && !earlier.others_are_new) RefuseDisguisedSources(earlier, mix);
+  if (!earlier.others_are_new) RefuseDisguisedSources(earlier, mix);
   RememberNames(earlier.recipe.mix, mix);
   std::list<Source> left = LeftBy(earlier);
   for (Source& source : *mix.mutable_sources()) {
