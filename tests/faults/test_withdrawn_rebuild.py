@@ -25,3 +25,15 @@ def test_a_rebuild_under_way_ends_when_its_root_is_withdrawn(start_cluster, tmp_
             flag.unlink()
     cluster.run("team", "set", "t", "--root", root)
     assert_shuffled(cluster, job, tmp_path / "out")
+
+
+def test_an_epoch_is_read_as_soon_as_its_root_is_given_back(start_cluster, tmp_path):
+    cluster, root = start_cluster(workers=1), tmp_path / "root"
+    team = Team(cluster, "t", cluster.json("team", "add", "t", "--root", root)["token"])
+    team.run("dataset", "add", "data", write_records(root / "a.txt", [b"one\n"]), "--cache")
+    job = team.shuffle("data")
+    cluster.run("team", "set", "t", "--no-roots")
+    empty(cluster, cluster.workers)
+    assert "not under the roots" in team.fail("cat", job)
+    cluster.run("team", "set", "t", "--root", root)
+    assert team.run("cat", job) == b"one\n"

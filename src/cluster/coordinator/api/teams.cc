@@ -178,7 +178,8 @@ Task<HttpResponse> Change(CoordinatorContext& coordinator, const ApiCall& call) 
     const MetaTransaction ended = co_await ApplySettings(body, team.record, coordinator.host);
     co_await coordinator.catalog.teams.table().Refresh();
     PassSweeps(team.record, coordinator.catalog.teams.table().revoked());
-    const MetaTransaction note = NoteTeam(coordinator, call, "team.changed", team.record, ended);
+    MetaTransaction note = NoteTeam(coordinator, call, "team.changed", team.record, ended);
+    if (body.contains("roots")) note.puts.push_back({keys::Of(keys::kRootsSet), ""});
     if (!co_await coordinator.catalog.teams.Put(team,
                                                 WithAnswer(call, Describe(team.record), note)))
       continue;

@@ -66,6 +66,7 @@ inline constexpr std::string_view kEarlyDrains = "restore/drain/";  // WORKER: s
 inline constexpr std::string_view kWitnesses = "fleet/witnesses";   // See witness_list.h
 inline constexpr std::string_view kBackedUpWorkers = "fleet/backed-up";  // See witnesses.h
 inline constexpr std::string_view kNoBackup = "fleet/no-backup";         // None has ever been taken
+inline constexpr std::string_view kRootsSet = "roots-set";  // Changes when a team's roots are set
 
 inline std::string Of(std::string_view prefix, std::string_view name = "") {
   return std::string(prefix).append(name);

@@ -4,6 +4,8 @@
 #include <ranges>
 #include <utility>
 
+#include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/core/gatekeeper.h"
 #include "cluster/coordinator/core/holdings/holding.h"
 #include "cluster/coordinator/core/holdings/search.h"
 #include "cluster/coordinator/core/withdrawn_roots.h"
@@ -22,6 +24,7 @@ constexpr size_t kCauseBytesMax = 2000;
 
 // Long enough for an export, whose workers each rest after a failure before they ask again.
 constexpr Duration kRefusalLasts = 3 * kRestAfterFailure;
+static_assert(2 * kPause < kTrustFor);  // A refusal stays in force from one check to the next.
 
 // A trainer takes longer to get through so many than a rebuild does.
 constexpr size_t kSegmentsAhead = 9;
@@ -47,6 +50,10 @@ Task<> TakeTurn(Semaphore& turns, Semaphore::Permit& turn) { turn = co_await tur
 
 Task<> UntilSet(Host& host, const bool& flag) {
   while (!flag) co_await host.Sleep(kPause);
+}
+
+Task<int64_t> RootsRevision(MetaStore& meta) {
+  co_return (co_await meta.Get(keys::Of(keys::kRootsSet))).value_or(MetaEntry()).revision;
 }
 
 // Whether each holder is gone for good, or has said that it lacks the segment and not changed
@@ -75,7 +82,7 @@ void Rebuilder::Urge(JobId job, const pb::Segment& segment) {
   demand.wanted.insert(segment.begin());
   demand.waited_for = true;
   const auto refusal = refusals_.find(job);
-  if (refusal != refusals_.end() && host_->Now() < refusal->second.until &&
+  if (refusal != refusals_.end() && host_->Now() < refusal->second.roots_checked + kTrustFor &&
       NoHolderMayReturn(coordinator_->fleet.roster, segment, refusal->second.lost,
                         refusal->second.asked)) {
     throw Error(ErrorKind::kConflict, "records of this epoch are lost: {}", refusal->second.cause);
@@ -132,11 +139,13 @@ Task<> Rebuilder::Serve(JobId job, Demand& demand) {
     const Instant asked = host_->Now();
     const Result<> served = co_await Try(RebuildWanted(job, demand));
     if (served.Is(ErrorKind::kNotFound) && demand.rebuilding) {
-      std::erase_if(refusals_, [&](const auto& old) { return old.second.until < host_->Now(); });
       refusals_[job] = {.lost = demand.lost,
                         .cause = served.error().what(),
                         .asked = asked,
-                        .until = host_->Now() + kRefusalLasts};
+                        .until = host_->Now() + kRefusalLasts,
+                        .roots_revision = demand.roots_revision,
+                        .roots_checked = asked};
+      if (!std::exchange(checks_refusals_, true)) Start(Priority::kInteractive, CheckRefusals());
     }
     if (!served.ok()) {
       demand = {};
@@ -145,6 +154,21 @@ Task<> Rebuilder::Serve(JobId job, Demand& demand) {
     co_await host_->Sleep(served.ok() ? kPause : kRestAfterFailure);
   } while (!demand.wanted.empty());
   demands_.erase(job);
+}
+
+// `team set` waits for kTrustFor, so no reader is refused for a root that has been given back.
+Task<> Rebuilder::CheckRefusals() {
+  while (!refusals_.empty()) {
+    const Instant asked = host_->Now();
+    Result<int64_t> revision = co_await Try(RootsRevision(*meta_));
+    std::erase_if(refusals_, [&](const auto& old) { return old.second.until < host_->Now(); });
+    for (auto& [job, refusal] : refusals_) {
+      if (revision.ok() && revision.value() == refusal.roots_revision)
+        refusal.roots_checked = asked;
+    }
+    co_await host_->Sleep(kPause);
+  }
+  checks_refusals_ = false;
 }
 
 // If another coordinator is at work on this epoch, that may well be for the same segments.
@@ -160,6 +184,7 @@ Task<> Rebuilder::RebuildWanted(JobId job, Demand& demand) {
     demand.rebuilding = co_await IsLost(coordinator_->fleet, epoch.job.document());
   }
   if (!demand.rebuilding) co_return;
+  demand.roots_revision = co_await RootsRevision(*meta_);
 
   Semaphore::Permit early_turn;
   if (!demand.waited_for) {

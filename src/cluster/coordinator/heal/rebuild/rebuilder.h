@@ -58,7 +58,8 @@ class Rebuilder {
   // What this coordinator does for one epoch's readers. Segments are named by their first cell.
   struct Demand {
     std::set<uint32_t> wanted;
-    Denials lost;  // Those of the latest round.
+    Denials lost;                // Those of the latest round.
+    int64_t roots_revision = 0;  // Before that round.
     bool rebuilding = false;
     bool waited_for = false;  // If not, the losses only lie ahead of readers.
   };
@@ -71,6 +72,8 @@ class Rebuilder {
     std::string cause;
     Instant asked;  // The holders.
     Instant until;
+    int64_t roots_revision = 0;
+    Instant roots_checked;  // No team had been given a root since, which might be the cure.
   };
   struct ReaderPlace {
     size_t segment = 0;
@@ -84,6 +87,7 @@ class Rebuilder {
   void Start(Priority priority, Task<> work);
   Demand& DemandFor(JobId job);
   Task<> Serve(JobId job, Demand& demand);
+  Task<> CheckRefusals();
   Task<> RebuildWanted(JobId job, Demand& demand);
   Task<SegmentList> ConfirmWanted(const PackedEpoch& epoch, Demand& demand);
   Task<> LookAhead(JobId job, uint32_t cell);
@@ -106,6 +110,7 @@ class Rebuilder {
   std::map<JobId, ReaderPlace> at_sole_holders_;
   std::map<JobId, Failure> failures_;
   std::map<JobId, Refusal> refusals_;
+  bool checks_refusals_ = false;
   Semaphore wanted_rounds_;
   Semaphore round_ahead_{1};
   Semaphore early_round_{1};
