@@ -30,3 +30,4 @@ were taken from public reports, such as aws-sdk-cpp's on `HeadObject`. The signe
 
 **Not covered.** A TLS certificate is still judged by the machine's clock, as it must be. In Python, botocore judges temporary
 keys by that clock.
+An independent tester (a model) confirmed that, and `test_python_takes_no_keys_for_expired_by_a_clock_that_is_ahead` is expected to fail. No fix was tried, since it would replace more of botocore's inner parts.

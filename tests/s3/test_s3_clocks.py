@@ -8,6 +8,7 @@ import sys
 import time
 
 import pytest
+from open_bugs import open_bug, the_bug
 from s3_objects import fill, lines
 from s3_server import ACCESS_KEY, KEYS, SECRET_KEY
 from wrong_clocks import make_clock, needs_faketime, restart_with_a_clock
@@ -149,3 +150,22 @@ for record in eshuf.open_folder(sys.argv[1]): print(bytes(record).decode())
     )
     assert read.split() == b"".join(reference.shuffle(records, 1)).split()
     assert refused == ["GET"]
+
+
+@open_bug("botocore judges temporary keys by the machine's clock")
+def test_python_takes_no_keys_for_expired_by_a_clock_that_is_ahead(bucket, tmp_path):
+    def read(hours):
+        program = "import eshuf, sys; list(eshuf.open_folder(sys.argv[1]))"
+        return subprocess.run(
+            [sys.executable, "-c", program, bucket.url("out")],
+            env=Eshuf(**make_clock(tmp_path / "clock", hours)[0]).environment,
+            cwd=ROOT / "python",
+            timeout=PATIENCE_S,
+            check=False,
+        )
+
+    use_keys_that_end_in(1, tmp_path)
+    shuffle(Eshuf(), bucket, tmp_path)
+    assert read(hours=0).returncode == 0
+    with the_bug():
+        assert read(hours=2).returncode == 0
