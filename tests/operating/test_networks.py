@@ -285,7 +285,7 @@ def test_nodes_of_one_host_are_one_machine_whatever_their_addresses(tmp_path):
         start 2; start 3; start 4 --machine named
         export ESHUF_URL=http://10.0.0.2:7400
         until [[ $(eshuf workers 2>/dev/null | grep -c live) == 3 ]]; do sleep 0.1; done
-        eshuf health > health || true
+        until eshuf health > health || grep -q 'share a host' health; do sleep 0.1; done
         eshuf workers --json
     """
     workers = json.loads(run_isolated(tmp_path, "", script))["workers"]

@@ -34,6 +34,7 @@ def test_health_names_a_worker_that_the_upgrade_left_out(tmp_path, port, name):
             --advertise w --port {port} --workers 2
         left_out=$!
         until eshuf workers 2>&- | grep -c worker- | grep -qx 5; do sleep 0.1; done
+        healthy  # So etcd is up, and can register them.
         kill -STOP $left_out
         pid=$(ss -Hltnp src 127.0.0.5:{port + 6} | grep -oP 'pid=\\K[0-9]+')
         {sys.executable} {older_release.__file__} 127.0.0.5 {port + 6} $pid >older &
