@@ -149,13 +149,15 @@ class PhasedSeries(Series):
         preview = self._post_checked(fields | {"dry_run": True})
         if is_past:  # An earlier stage may have read it, and later epochs go on after that.
             require_same_records(self._noted, preview)
+        parts = partly_taken(preview)
+        self._require_unchanged((name for name in parts if parts[name] not in last.ends), preview)
         ends, fields["consumed"] = dict(last.ends), []
         for digest, source in zip(preview["dataset_digests"], preview["sources"], strict=True):
             start = last.ends.get(digest, Decimal(0))
             fields["consumed"].append(f"{start:f}")
             source["start"] = float(start)
             ends[digest] = max(start + Decimal(str(source["repeat"])), ends.get(digest, start))
-        partly_used = {*last.match.get("partly_used", ()), *partly_taken(preview).values()}
+        partly_used = {*last.match.get("partly_used", ()), *parts.values()}
         match = {
             "request": self._key,
             "patterns": last.match["patterns"] | matches,

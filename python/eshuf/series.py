@@ -1,7 +1,7 @@
 """The requests for the epochs of one training run."""
 
 import json
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import TypeAlias
 
 from eshuf.api import Api
@@ -74,13 +74,16 @@ class Series:
             self._begin(match)
 
     def _check_continued(self) -> None:
+        if self._partly_used.intersection(self._noted.values()):
+            preview = self._preview(0)
+            self._require_unchanged(partly_taken(preview), preview)
+
+    def _require_unchanged(self, taken: Iterable[str], preview: Fields) -> None:
         """A stage that takes part of a partly used dataset may go on where the run ended. Repeats
         cannot show that it does not, since those that come from weights change with the data."""
         used = {name: digest for name, digest in self._noted.items() if digest in self._partly_used}
-        if used:
-            preview = self._preview(0)
-            names = set().union(*(spellings(name, preview) for name in partly_taken(preview)))
-            require_same_records({name: used[name] for name in names & used.keys()}, preview)
+        names = set().union(*(spellings(name, preview) for name in taken))
+        require_same_records({name: used[name] for name in names & used.keys()}, preview)
 
     def _fits(self, match: Match) -> bool:
         return are_of_one_run(match, keys_of(self._request))

@@ -148,3 +148,32 @@ def test_a_mixture_does_not_go_on_in_a_changed_dataset(epochs, web, code, reload
     assert len(next(epochs([web, code], [1], mixture=mixture, match=match))) < 200
     reload_web()
     assert_refused(epochs([web, code], [1], mixture=mixture, match=match))
+
+
+@pytest.mark.parametrize("team", ["", "admin/"])
+@pytest.mark.parametrize("moment", ["at once", "later", "after a resume"])
+def test_a_mixture_whose_past_lacks_a_changed_dataset_takes_no_part_of_it(
+    epochs, web, code, reload_web, team, moment
+):
+    used, match = {*next(epochs(web, [1], **QUARTER))}, match_of(epochs(web, [1], **QUARTER))
+    last = 2 if moment == "at once" else 4
+    names, mixture = [team + web, code], [{"datasets": code}] * last + [GOES_ON]
+    if moment == "after a resume":
+        match = match_of(epochs(names, [2], mixture=mixture, match=match))
+
+    def run():
+        numbers = range(2 + (moment == "after a resume"), last + 1)
+        return {x for each in epochs(names, numbers, mixture=mixture, match=match) for x in each}
+
+    assert not used & run()
+    reload_web()
+    with pytest.raises(RefusedError, match="web was replaced"):
+        run()
+
+
+def test_a_mixture_may_take_part_of_new_data_after_a_whole_pass(epochs, web, code, reload_web):
+    match = match_of(epochs(web, [0], **QUARTER))
+    reload_web()
+    mixture = [{"datasets": code}, {}, GOES_ON]
+    whole, part = map(len, epochs([web, code], [1, 2], mixture=mixture, match=match))
+    assert 100 < part < whole == 201
