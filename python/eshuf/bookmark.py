@@ -24,6 +24,11 @@ _CAME_BACK = (
     "say how far it was: begin this resume by hand. From then on, call set_epoch with a rising "
     "number before each pass, and begin at bookmark.pass_number"
 )
+_LACKS_START = (
+    "the state is from before the first pass over epoch {}, and does not say which number the run "
+    "would have begun with: begin this resume where a new run begins. From then on, take "
+    "max(first, bookmark.epoch) before `follow` in a new run too, or call set_epoch before you save"
+)
 _COUNTS_PASSES = (
     "if this run counts folders, begin with epoch {}: bookmark.epoch is {} for a run that counts "
     "its passes"
@@ -59,6 +64,7 @@ class Bookmark:
         self._needs_number = False  # The loader's epoch has had numbered passes.
         self._loops = 0  # Those of the loader when it was given that.
         self._has_trained = False  # A loop had begun before that, and since any load.
+        self._was_asked = False  # For `epoch`, before it had a loader.
         self._left = weakref.WeakKeyDictionary[Position, object]()  # Where earlier loaders were.
 
     @property
@@ -69,6 +75,9 @@ class Bookmark:
         state, place = self._state(), self._place()
         if self._waiting() and self._has_come_back(place):
             raise RuntimeError(_CAME_BACK.format(place.epoch))
+        if self._waiting() and state.get("lacks_start"):
+            raise RuntimeError(_LACKS_START.format(place.epoch))
+        self._was_asked |= self._loader is None
         if state.get("pass") and self not in lacking_epoch:  # Only 0.4.0 had that key.
             lacking_epoch.add(self)
             self._report = weakref.finalize(self, logging.getLogger("eshuf").error, _NOT_RESUMED)
@@ -217,13 +226,16 @@ class Bookmark:
         self._note_fall(self._loader._position, self._last_pass())
         is_unused = own is None and self._loader._position.loops == self._loops
         count = self._last_pass() if is_unused else own
-        if is_unused and not (self._has_trained or place.consumed):
+        is_unbegun = is_unused and not (self._has_trained or place.consumed)
+        if is_unbegun:
             count = 0  # Its first pass may yet get any number.
         if count is not None and not (self._is_in_series or self._has_fallen):
             number = min(number, count)
         if own is not None and not self._is_in_series:
             place = replace(place, first_pass=min(number, self._first_pass(place)))
         history = {"made": self._made, "has_fallen": self._has_fallen}
+        if is_unbegun and number != (place.epoch or 0) and not self._was_asked:
+            history["lacks_start"] = True  # The run may begin at either, or at any other.
         return {**place.saved(), "epoch": number, **history}
 
     def _place(self) -> Place:

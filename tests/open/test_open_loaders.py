@@ -88,6 +88,38 @@ def test_a_look_whose_iterator_is_kept_is_not_saved(dataset):
         assert loader.state_dict()["consumed"] == 7
 
 
+@open_bug("it makes the calls of a run whose next pass has the same number")
+@pytest.mark.parametrize("how", ["its iterator is kept", "set_epoch is repeated"])
+def test_a_preview_after_a_longer_loop_of_a_numbered_pass_is_never_saved(dataset, how):
+    from eshuf.torch import EpochLoader
+
+    (loader := EpochLoader(dataset)).set_epoch(0)
+    list(loader)
+    if how == "set_epoch is repeated":
+        loader.set_epoch(0)
+    list(islice(preview := iter(loader), 2))
+    if how != "its iterator is kept":
+        del preview
+    with contextlib.suppress(RuntimeError), the_bug():
+        assert loader.state_dict()["consumed"] == 10
+
+
+@open_bug("it makes the calls of a run that begins at pass 0")
+@pytest.mark.parametrize(("folder", "asks"), [(0, False), (2, True)])
+def test_a_run_that_began_by_hand_at_a_later_pass_is_not_sent_back(eshuf, tmp_path, folder, asks):
+    pytest.importorskip("torch")
+    from eshuf.torch import Bookmark, EpochDataset, EpochLoader
+
+    eshuf.run("shuffle", "-", "-o", tmp_path / "f", "--seed=1", f"--epoch={folder}", input=b"a\n")
+    first, resumed = Bookmark(), Bookmark()
+    assert not asks or first.epoch == 0
+    loader = first.follow(EpochLoader(EpochDataset(open_folder(tmp_path / "f"), 1, tail="drop")))
+    resumed.load_state_dict(first.state_dict())
+    loader.set_epoch(2)
+    with contextlib.suppress(RuntimeError), the_bug():
+        assert resumed.epoch == 2
+
+
 @open_bug("it makes the calls of a run that leaves its loop after one step, and saves")
 def test_a_run_that_ends_after_saving_a_look_loses_no_batch(dataset):
     from eshuf.torch import EpochLoader

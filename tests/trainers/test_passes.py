@@ -234,14 +234,16 @@ def test_a_save_before_a_new_loader_has_its_number_repeats_nothing(
 
 @pytest.mark.parametrize("plan", PLANS)
 def test_a_save_before_the_first_set_epoch_skips_no_pass(folders, epochs, plan):
-    (bookmark := Bookmark()).follow(loader_of(epochs[PLANS[plan](0)[0][0]]))
+    bookmark = Bookmark()
+    bookmark.follow(loader_of(epochs[PLANS[plan](bookmark.epoch)[0][0]]))
     steps = bookmarked_steps(folders, plan, bookmark.state_dict())
     assert [x for x, _ in steps] == [x for x, _ in bookmarked_steps(folders, plan)]
     check_every_resume(folders, plan, steps)
 
 
 def test_a_run_that_began_at_a_later_folder_is_not_sent_back(epochs):
-    (bookmark := Bookmark()).follow(loader_of(epochs[1]))
+    bookmark = Bookmark()
+    bookmark.follow(loader_of(epochs[max(1, bookmark.epoch)]))
     resumed = loaded(bookmark.state_dict())
     with pytest.raises(ValueError, match="begin with epoch 1"):
         resumed.follow(loader_of(epochs[resumed.epoch]))
@@ -249,6 +251,27 @@ def test_a_run_that_began_at_a_later_folder_is_not_sent_back(epochs):
     for folder in 1, 2:
         resumed.follow(loader_of(epochs[folder]))
         assert loaded(resumed.state_dict()).epoch == folder
+
+
+@pytest.mark.parametrize("first", [0, 2])
+def test_a_bookmark_does_not_guess_the_first_pass_of_a_run_that_never_asked(epochs, first):
+    (bookmark := Bookmark()).follow(loader_of(epochs[2]))
+    assert bookmark.epoch == 0  # As for the name of a checkpoint.
+    for _ in range(2):
+        bookmark = loaded(bookmark.state_dict())
+        with pytest.raises(RuntimeError, match="where a new run begins"):
+            _ = bookmark.epoch
+        loader = bookmark.follow(loader_of(epochs[2]))
+    loader.set_epoch(first)
+    assert [loaded(bookmark.state_dict()).epoch for _ in loader] == [first] * 3
+
+
+def test_a_first_epoch_that_is_not_in_doubt_is_given_to_a_run_that_never_asked(epochs, series):
+    for epoch in itertools.chain(epochs[:1], series(2)):
+        (bookmark := Bookmark()).follow(loader_of(epoch))
+        assert loaded(bookmark.state_dict()).epoch == epoch.number
+    (bookmark := Bookmark()).follow(loader_of(epochs[2])).set_epoch(1)
+    assert loaded(bookmark.state_dict()).epoch == 1
 
 
 def test_a_bookmark_names_the_folder_of_a_state_that_its_first_loader_had(epochs):
