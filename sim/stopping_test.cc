@@ -391,6 +391,31 @@ TEST(Stopping, AWorkerThatIsBrieflySilentStillStays) {
   }
 }
 
+// The host hears the machine that stays, but the nodes with notice cannot ask it.
+Task<> CutOffTheOneThatStays(Duration host_stays, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 20);
+  FakeNetwork& stayer = WorkerOn(cluster, 3).process.network();
+  IdleProcess(cluster).network().CutBothWays(stayer);
+  for (const size_t machine : {0, 1, 2})
+    WorkerOn(cluster, machine).process.network().CutBothWays(stayer);
+  Nodes machines(cluster, IdleProcess(cluster));
+  for (const size_t machine : {0, 1, 2}) machines.StopMachine(machine, 0s);
+  Nodes host(cluster);
+  host.StopHost(0, 0s);
+  co_await cluster.client.Sleep(host_stays);
+  EXPECT_EQ(host.running(), 1);
+  cluster.coordinators.front().Halt(false);
+  co_await cluster.client.Sleep(25s);
+  EXPECT_EQ(machines.running(), 3);
+}
+
+TEST(Stopping, AWorkerThatOnlyAHostHearsStillStays) {
+  for (const Duration host_stays : {20s, 60s}) {
+    PlaySeeds({.machines = 4, .coordinators = 1, .copies = 1},
+              std::bind_front(CutOffTheOneThatStays, host_stays));
+  }
+}
+
 Task<> StopAHostBesideAHaltedOne(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 100'000, 10);
   cluster.coordinators[1].Halt(true);

@@ -239,8 +239,7 @@ Task<> NoticeGiver::WatchForAStop() {
 }
 
 Task<bool> NoticeGiver::AnyStays() {
-  const auto staying = [](const auto& last) { return last.staying(); };
-  std::vector workers = Named(hosts_, staying);
+  std::vector workers = Named(hosts_, [](const auto& last) { return last.staying(); });
   // A host that answers would tell of their return.
   if (std::ranges::none_of(hosts_, [this](const MetadataHost& one) { return Answers(one); })) {
     std::ranges::copy(Named(hosts_, [](const auto& last) { return last.may_return(); }),
@@ -253,11 +252,20 @@ Task<bool> NoticeGiver::AnyStays() {
     stopped_from_.clear();
     co_return true;
   }
-  const auto may_stay = [this](const pb::Peer& one) {
-    return !stopped_from_.contains(one.id()) || host_->Now() < stopped_from_.at(one.id());
-  };
   // The hosts may know more by now.
-  co_return std::ranges::any_of(Named(hosts_, staying), may_stay);
+  co_return std::ranges::any_of(hosts_, [this](const MetadataHost& from) {
+    return std::ranges::any_of(from.last_word.staying(),
+                               [&](const pb::Peer& one) { return MayStay(one, from); });
+  });
+}
+
+// Its silence towards this node may be a cut between the two, while that host hears it.
+bool NoticeGiver::MayStay(const pb::Peer& worker, const MetadataHost& named_by) const {
+  const auto stopped = stopped_from_.find(worker.id());
+  if (stopped == stopped_from_.end() || Answers(named_by)) return true;
+  const bool has_answered = stopped->second == Instant::min();
+  return !has_answered &&
+         host_->Now() < std::max(stopped->second, named_by.heard + kStayerSilenceMax);
 }
 
 // One without an address cannot be asked, so its silence says nothing.

@@ -68,6 +68,7 @@ class NoticeGiver {
   // A host whose last word is too old, as after a pause of this node, does not.
   [[nodiscard]] bool Answers(const MetadataHost& one) const;
   [[nodiscard]] bool MostHosts(const std::function<bool(const MetadataHost&)>& are_so) const;
+  [[nodiscard]] bool MayStay(const pb::Peer& worker, const MetadataHost& named_by) const;
   [[nodiscard]] bool HostsStop() const;
   [[nodiscard]] bool WasSignalledWithTheHosts() const;
 
