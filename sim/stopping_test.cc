@@ -194,23 +194,58 @@ TEST(Stopping, AHostSaysSoIfItLeavesUndrainedAfterAll) {
   EXPECT_TRUE(outcome.counts.contains("drain_given_up"));
 }
 
-// The new coordinator has no address for the dead worker, and leaves before it has given that up.
-Task<> StopBesideADeadWorkerAndANewCoordinator(Cluster& cluster, ApiClient& api) {
-  co_await AddDataset(api, "data", 100'000, 10);
-  co_await cluster.client.Sleep(10s);
-  Destroy(cluster, 3);
-  RestartCoordinators(cluster);
-  Nodes nodes(cluster);
-  nodes.StopHost(0, 3s, /*drains=*/false);
-  for (const size_t machine : {0, 1, 2}) nodes.StopMachine(machine, 3s);
+Task<> ExpectTheSlowStopOfThree(Cluster& cluster, const Nodes& nodes) {
   co_await cluster.client.Sleep(kStayerSilenceMax + kHostRestartMax + 15s);
   const size_t still_running = nodes.running();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(still_running, 0), "still_running\n    Which is: 3");
 }
 
+// The new coordinator has no address for the last worker, and leaves before it has given that up.
+Task<> StopBesideAnUnheardWorker(bool is_dead, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 10);
+  co_await cluster.client.Sleep(10s);
+  if (is_dead) {
+    Destroy(cluster, 3);
+  } else {
+    WorkerOn(cluster, 3).Halt(false);  // By the same signal, having nothing to drain or no flag.
+  }
+  RestartCoordinators(cluster);
+  const Duration signalled = is_dead ? 3s : 0s;
+  Nodes nodes(cluster);
+  nodes.StopHost(0, signalled, /*drains=*/false);
+  for (const size_t machine : {0, 1, 2}) nodes.StopMachine(machine, signalled);
+  co_await ExpectTheSlowStopOfThree(cluster, nodes);
+}
+
 // Expected to fail, see journal/bugs/stayer-without-an-address.md.
 TEST(OpenBug, AClusterStopsSoonBesideADeadWorkerAndANewCoordinator) {
-  PlaySeeds({.machines = 4, .coordinators = 1}, StopBesideADeadWorkerAndANewCoordinator);
+  PlaySeeds({.machines = 4, .coordinators = 1}, std::bind_front(StopBesideAnUnheardWorker, true));
+}
+
+// Expected to fail, see journal/bugs/empty-machine-slows-a-stop.md.
+TEST(OpenBug, AClusterStopsSoonBesideANodeThatStopsAtOnce) {
+  PlaySeeds({.machines = 4, .coordinators = 1}, std::bind_front(StopBesideAnUnheardWorker, false));
+}
+
+Task<> MissTheFarewellInACut(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 10);
+  Nodes machines(cluster, IdleProcess(cluster));
+  for (const size_t machine : {0, 1, 2}) machines.StopMachine(machine, 3s);
+  co_await cluster.client.Sleep(2s);
+  FakeNetwork& theirs = IdleProcess(cluster).network();
+  FakeNetwork& hosts = cluster.coordinators.front().process.network();
+  theirs.CutBothWays(hosts);
+  Nodes host(cluster);
+  host.StopHost(0, 1s, /*drains=*/false);
+  co_await cluster.client.Sleep(9s);
+  theirs.Mend(hosts);
+  hosts.Mend(theirs);
+  co_await ExpectTheSlowStopOfThree(cluster, machines);
+}
+
+// Expected to fail, see journal/bugs/cut-node-misses-the-farewell.md.
+TEST(OpenBug, AClusterStopsSoonAlthoughNodesAreBrieflyCutOff) {
+  PlaySeeds({.machines = 3, .coordinators = 1}, MissTheFarewellInACut);
 }
 
 // Either all machines have notice, or the host stays away for longer than it could then.
@@ -330,6 +365,27 @@ TEST(Stopping, AHostThatHasJustStartedWaitsAWhileForUnheardMachines) {
   const ClusterPlan plan{.machines = 3, .coordinators = 3};
   PlaySeeds(plan, std::bind_front(SignalANewHostBesideASilentDrain, 25s, 1));
   PlaySeeds(plan, std::bind_front(SignalANewHostBesideASilentDrain, 40s, 0));
+}
+
+// The new coordinator hears every worker, so nothing tells it of the nodes that wait.
+Task<> SignalANewHostBesidePausedNodes(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 20);
+  Nodes machines(cluster, IdleProcess(cluster));
+  for (const size_t machine : {0, 1, 2}) machines.StopMachine(machine, 0s);
+  co_await cluster.client.Sleep(8s);
+  ++IdleProcess(cluster).pauses;
+  RestartCoordinators(cluster);
+  Nodes host(cluster);
+  host.StopHost(0, 3s);
+  co_await cluster.client.Sleep(25s);
+  --IdleProcess(cluster).pauses;
+  const size_t hosts_running = host.running();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hosts_running, 1), "hosts_running\n    Which is: 0");
+}
+
+// Expected to fail, see journal/bugs/new-host-misses-a-paused-node.md.
+TEST(OpenBug, AHostThatHasJustStartedWaitsForANodeWhoseWorkersAreHeard) {
+  PlaySeeds({.machines = 3, .coordinators = 3}, SignalANewHostBesidePausedNodes);
 }
 
 // Its notice lapses, so the others drain onto its worker. All that it has heard is older than that.

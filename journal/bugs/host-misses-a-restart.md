@@ -12,7 +12,7 @@ So it also stays while its coordinator names a worker that it has never heard, w
 
 **What failed.** To keep every host for the first 30 s of its coordinator is simpler, but slows the stop of a sound cluster that has just started.
 
-**Not covered.** A host that has just started does not wait for a node whose `eshuf node` alone has been paused ever since, while its workers are heard.
+**Not covered.** A host that has just started [does not wait](new-host-misses-a-paused-node.md) for a node whose `eshuf node` alone has been paused ever since, while its workers are heard.
 
 **Tests.** `Stopping.ARestartedCoordinatorHasTimeToHearOfDrains` and `AHostThatHasJustStartedWaitsAWhileForUnheardMachines`.
 
