@@ -31,10 +31,32 @@ Nor did six after most of them, with 44,336 events and 79 faults.
 Testers called these tests less strict than before, and they stay so:
 
 - The simulator gives a load on the slowest links more than 45 s.
-- The test of slow dictionaries has four seeds and not twelve, and allows two silences. Its bug is still open.
+- The test of slow dictionaries had four seeds and not twelve, and allowed two silences. It was mended later, and its bug is still open.
 - Two tests of trainers have other set-ups, since the old ones are now refused. Seven restores are given `--machines`.
 - A node in maintenance now waits for hosts that have crashed, and a stop beside a dead node has 30 s more.
 - The open tests of repairs, of surplus copies, of quick returns and of a notice after stalls became smaller ones, partly in the simulator. They passed once in their old form.
+
+## The last fifteen testers
+
+They tested the code that became 0.5.0, and each round of its fixes. The rule for ending notices lost data in seven more ways, which three of them found in turn. No release had that rule.
+Every version of it has been broken by the next tester, each time with a rarer fault, so expect more there. One found an older loss: disks whose syncs hang still counted as holders.
+Others found four ways in which a restore undid a withdrawal, and seven in which a copy of a dataset passed for a new source.
+
+| code | runs | events | faults | result |
+|---|---|---|---|---|
+| efee294e | 4 | 41,570 | 93, with dead, read-only and full disks | no violation |
+| 4cc077f4 | 13 | 111,725 | 236, with 16 restores, 33 losses of racks and 22 wrong clocks | four violations, all within seconds of a `vote-empty` on a stale member, which the manual says loses writes |
+
+The second tester's checker also gave 37 alarms that it traced to its own harness or to right behaviour, and noticed all 14 changes that it planted in a record.
+
+The planted bugs were run at ba23eb1a, and the output of the last ten was lost. About 32 were seen to be caught, and none to be missed. Three more needed a mended seed of mass losses, and were caught at 0d23d4ea.
+
+Reviewers called these tests less strict, and they stay so:
+
+- In a simulated mass loss whose source's folder is empty, the operator now drains the dead workers. The job waits for their mounts by design.
+- A changed file under its old name in another folder is refused only without `--new-sources`.
+
+They found three others less strict, which were mended: those of slow dictionaries, of a folder's carry, and six cases of takedowns by path.
 
 ## Not traced
 
@@ -45,9 +67,9 @@ Testers called these tests less strict than before, and they stay so:
 
 ## Leads
 
-- A reader can still be told of a loss if the holders of an epoch that cannot be rebuilt are killed and then drained: in 6 of 27 runs.
-- While workers stalled in turn, a job committed 30 s after its only segment was wiped. The epoch was rebuilt.
-- A load waits only a second for a disk whose last test took over 2 s. A restore cannot wait for machines that no disk which answers has heard of.
+- Notices under cuts in one direction are untried. So is a lone leaver beside a paused load that knows only that worker.
+- A restore listed a replaced worker as silent once its successor had moved. After `orphans --remove`, the drain of a short-lived worker still waited for newer data. Each was seen once.
+- After an upgrade on a full disk, a node's settings stay at the old version, so 0.4.0 may not refuse its folder.
 - A reader's rebuild that waits for a slow store may hold up other rebuilds and drains. An old shelf may point a moved cache back at its old path.
 - A load that a restore ends is told that it was removed or idle. A node in maintenance logs `node_drained`, though it has moved nothing.
 - A node that is paused for 30 s may count that as the others' silence.
