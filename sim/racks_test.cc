@@ -106,6 +106,27 @@ Task<> FillRacksWithoutSpares(size_t racks, size_t lost, Cluster& cluster, ApiCl
   EXPECT_GE(PlacesOf(cluster, "/s-").size(), segments);
 }
 
+// As when one node lacks --rack.
+Task<> FillALargeRackBesideAMachine(Cluster& cluster, ApiClient& api) {
+  co_await DealToRacks(cluster, 1);
+  Stop(cluster.machines[0]);
+  cluster.machines[0].rack = "other";
+  Start(cluster.machines[0]);
+  co_await cluster.client.Sleep(3s);
+  co_await AddDataset(api, "data", 300'000, 60);
+  for (int seed = 0; seed < 12; ++seed) {
+    co_await Within(cluster.client, 1min, "a job",
+                    TimeJob(api, "data", std::to_string(seed), false));
+    co_await cluster.client.Sleep(5s);
+  }
+}
+
+TEST(Racks, NoRoomIsKeptForTheLossOfOneThatIsMostOfTheCluster) {
+  ClusterPlan plan{.machines = 5, .worker_memory_bytes = 22'000'000};
+  plan.disk_bytes.assign(plan.machines, 2'000'000);
+  EXPECT_EQ(Play(1, plan, FillALargeRackBesideAMachine).violation, "");
+}
+
 TEST(Racks, EpochsWithoutSparesLeaveRoomForTheirLoss) {
   ClusterPlan plan{.machines = 12, .worker_memory_bytes = 22'000'000};
   plan.disk_bytes.assign(plan.machines, 2'000'000);

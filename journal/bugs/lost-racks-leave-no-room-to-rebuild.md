@@ -19,3 +19,6 @@ three. A silent rack does not count, so the room grows while one is away, and jo
 **What else was weighed.** Rebuilds can take room that a dataset's copies need, as
 [was chosen earlier](second-copies-take-the-room-for-rebuilds.md): a committed epoch must stay readable, while copies come back only as far as there is room.
 That order stays. To keep room for the datasets' lost copies too would cost half of four racks' disks. In the test, both fit.
+
+**What the fix broke.** The next tester (a model) gave four machines one rack and left the fifth without. The room for that rack's loss then stopped all jobs and loads at 21% full.
+A rack now counts as too large to make up for at 2.5 times the rest, not 4. `Racks.NoRoomIsKeptForTheLossOfOneThatIsMostOfTheCluster` shows it. The loss of such a rack can leave rebuilds waiting for new disks.

@@ -21,6 +21,9 @@ constexpr double kRebuildSlack = 1.25;
 // them.
 constexpr double kFarLarger = 4;
 
+// The same for the largest rack. The room for a larger one would stop all work on empty disks.
+constexpr double kFarLargerRack = 2.5;
+
 // A worker is near enough to its share within a quarter of it and a few blocks.
 uint64_t Tolerance(const Member& worker, const WorkerSpace& space, uint64_t share) {
   const uint64_t blocks = 4 * WorkerMemory{worker.heartbeat.memory_bytes()}.BlockBytes();
@@ -52,8 +55,9 @@ RoomKept RoomForLossOf(const std::string& (Member::*group_of)() const, const Ros
   double giant = 0;
   const auto largest =
       std::ranges::max_element(by_group, {}, [](const auto& one) { return one.second; });
+  const double far_larger = group_of == &Member::rack ? kFarLargerRack : kFarLarger;
   if (by_group.size() > 1 &&
-      largest->second > kFarLarger * (sum(by_group | std::views::values) - largest->second)) {
+      largest->second > far_larger * (sum(by_group | std::views::values) - largest->second)) {
     giant = largest->second;
     stored_on.erase(largest->first);
     by_group.erase(largest);
