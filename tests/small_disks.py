@@ -15,12 +15,12 @@ class ClusterOnSmallDisks(ClusterInNamespace):
     def shell(self, script):
         return subprocess.check_output([*self.enter, "sh", "-ec", script])
 
-    def add_workers(self, count, megabytes):
+    def add_workers(self, count, megabytes, memory_megabytes=64):
         for number in range(self.disks, self.disks + count):
             disk = self.folder / f"worker-{number}"
             self.shell(f"mkdir {disk}; mount -t tmpfs -o size={megabytes}m,mode=700 disk {disk}")
         self.disks += count
-        self.flags = ["--memory=64MB", f"--workers={self.disks}"]
+        self.flags = [f"--memory={memory_megabytes}MB", f"--workers={self.disks}"]
         self.up()
 
     def up_without(self, mount):
@@ -41,6 +41,10 @@ class ClusterOnSmallDisks(ClusterInNamespace):
     def free_bytes(self, worker):
         blocks, size = map(int, self.shell(f"stat -fc '%a %S' {worker.dir}").split())
         return blocks * size
+
+    def segments_on(self, *workers):
+        script = ";".join(f"cd {worker.dir}; find blobs -name 's-*'" for worker in workers)
+        return set(self.shell(script).split())
 
     def logged(self, event):
         logs = self.folder.glob("logs/coordinator*")

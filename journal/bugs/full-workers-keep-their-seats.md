@@ -8,7 +8,6 @@
 
 **Fix.** A worker that has no room for a task leaves its seat to the neighbour that was full longest ago, or never.
 
-**Test.** `JobsEnd.AFullWorkerLeavesItsSeatToANeighbour`, and `test_healing_leaves_room_to_rebuild_lost_segments` on
-four cores.
+**Test.** `JobsEnd.AFullWorkerLeavesItsSeatToANeighbour`.
 
 **Cost.** On nearly full disks, a job has more sources to pull from.

@@ -151,22 +151,25 @@ def test_a_job_whose_room_is_taken_gives_way_and_resumes(cluster):
 
 
 def test_healing_leaves_room_to_rebuild_lost_segments(cluster):
-    cluster.add_workers(8, megabytes=20)
-    records = cluster.load("data", 15)
+    """The disks have the least size that the manual advises. The copies that the datasets lose
+    would fill the three that are left, and the reserves alone are too small for the rebuilds."""
+    cluster.add_workers(5, megabytes=320, memory_megabytes=32)
+    records = cluster.load("data", 100)
+    cluster.load("other", 120)
     jobs = [cluster.shuffle("data", "--seed", seed) for seed in range(3)]
     for job in jobs:
         cluster.run("wait", job, "--all-copies")
-    held = {
-        worker: set(cluster.shell(f"cd {worker.dir} && find blobs -name 's-*'").split())
-        for worker in cluster.workers
-    }
+    held = {worker: cluster.segments_on(worker) for worker in cluster.workers}
     lost = max(itertools.combinations(held, 2), key=lambda two: len(held[two[0]] & held[two[1]]))
+    assert held[lost[0]] & held[lost[1]]
     repairs = cluster.logged("repaired")
     for worker in lost:
         worker.kill()
     wait_until(lambda: cluster.logged("repaired") > repairs, "healing fills the others")
     for seed, job in enumerate(jobs):
-        assert cluster.run("cat", job) == b"".join(reference.shuffle(records, seed))
+        same = cluster.run("cat", job) == b"".join(reference.shuffle(records, seed))
+        assert same
+    wait_until(lambda: b"datasets lack" in cluster.attempt("health").stdout, "copies find no room")
 
 
 def test_an_epoch_commits_only_once_it_survives_two_losses(cluster):

@@ -1,0 +1,14 @@
+# A full cluster cannot rebuild the segments that lose their spares too (open)
+
+**Found by** a developer (a model), from reading, and confirmed on real processes.
+
+**How it shows.** Four workers with disks of the advised size took 29 epochs, until the next had to wait. Two were killed, and with them 24 of 116
+segments. Nine were rebuilt, and then the disks were full. `health` named the lost blobs. Once the disks had grown, all were back in 5 s.
+
+**Cause.** [Room for rebuilds](no-room-to-rebuild.md) is kept only for epochs without spares. The others have just the reserve of up to 5%.
+On M machines, two hold both copies of 2 / (M (M - 1)) of the segments on average: a sixth on four. The same should hold for few racks, which was not run.
+
+**Why it is open.** No fix was tried. One could keep room for that share too, which would make jobs and loads wait sooner on every small cluster.
+Or a rebuild could delete other spares, which needs an exception to the rule that no wanted copy is deleted. Neither is a small change, and nothing is lost meanwhile.
+
+**Test.** `test_a_full_cluster_rebuilds_epochs_that_have_lost_their_spares_too` in `tests/open/test_open_room.py` is expected to fail.
