@@ -8,6 +8,6 @@
 
 **Fix.** A root has not ended while a present one holds it. It stays among the team's grants, unseen, and is revoked once none does.
 
-**Tests.** The last two in `tests/faults/test_restored_grants.py`.
+**Tests.** Those on widened roots in `tests/faults/test_restored_grants.py`.
 
 **Limits.** A root that was narrowed has been withdrawn, and the narrower one is newer than the backup. A list of hashes cannot give it back, so the team has neither.

@@ -20,5 +20,5 @@ The other endings need none. A token, team, dataset or job that the metadata lac
 
 **Tests.** The first three in `tests/faults/test_restored_grants.py`.
 
-**Cost.** Once a cluster has been restored, `unshare` and a change of roots ask the workers three times in place of once. Each adds 128 bytes to every worker's list, and as much
+**Cost.** Once a cluster has been restored, `unshare` asks the workers three times in place of once, and a change of roots [five times](half-heard-sweep-ends-kept-roots.md). Each adds 128 bytes to every worker's list, and as much
 again for each root. `share` and `team set` take one more read of etcd. A grant has a new optional field.

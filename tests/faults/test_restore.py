@@ -10,6 +10,7 @@ import time
 
 from answers import healing
 from epochs import commit, make_records
+from open_bugs import within
 from restoring import drained, lose_metadata, lose_metadata_while_the_last_worker_is_off
 
 import reference
@@ -291,6 +292,7 @@ def test_health_fails_while_there_are_orphans(start_cluster, tmp_path):
         cluster.run("backup", tmp_path / name)
     restore("older")
     wait_until(lambda: b"newest backup" in cluster.attempt("health").stdout, "health asks for it")
+    assert not within(60, is_healthy)
     assert b"--remove" not in cluster.attempt("health").stdout
     assert b"newest backup" in cluster.run("orphans")
 
@@ -298,6 +300,7 @@ def test_health_fails_while_there_are_orphans(start_cluster, tmp_path):
     wait_until(is_healthy, "the newer backup has explained all data")
     restore("older")
     wait_until(lambda: b"newest backup" in cluster.attempt("health").stdout, "health asks again")
+    assert not is_healthy()
     cluster.run("orphans", "--remove")
     wait_until(is_healthy, "the orphans are given up")
 

@@ -341,6 +341,39 @@ def test_no_other_worker_of_its_machine_speaks_for_an_absent_one(make_nodes, tmp
     assert "token" in nodes.fail("jobs", env=nodes.environment | {"ESHUF_TOKEN": token})
 
 
+def test_a_workers_earlier_disk_does_not_speak_for_its_later_one(start_cluster, tmp_path):
+    def swap_disks(away, back):
+        cluster.workers[0].kill()
+        knowing.dir.rename(tmp_path / away)
+        (tmp_path / back).rename(knowing.dir)
+
+    def list_of(worker):
+        path = worker.dir / "witnesses"
+        return path.exists() and path.read_bytes()
+
+    cluster = start_cluster(workers=2, coordinators=1)
+    knowing, unaware = cluster.workers
+    team = add_team(cluster, "a")
+    wait_until(lambda: list_of(knowing), "the first disk has the list")
+    (tmp_path / "later").mkdir()
+    swap_disks("earlier", "later")
+    cluster.up()
+    wait_until(lambda: list_of(knowing) and list_of(knowing) == list_of(unaware), "both have it")
+    cluster.run("backup", tmp_path / "backup")
+    unaware.kill()
+    cluster.run("team", "revoke", "a", team.token)
+    cluster.coordinators[0].kill()
+    swap_disks("later", "earlier")
+    lose_metadata_while_off(cluster, [])
+    with cluster.start("restore", tmp_path / "backup") as restore:
+        assert b"must answer" in restore.stderr.readline()
+        swap_disks("earlier", "later")
+        cluster.up()
+        restore.communicate()
+    assert restore.returncode == 0
+    assert team.request("GET", "/v1/jobs").status == 401
+
+
 def test_most_machines_serve_a_restore_that_is_given_their_number(start_cluster, tmp_path):
     cluster = start_cluster(workers=3, coordinators=1)
     add_team(cluster, "a")

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "cluster/coordinator/cleanup/revocations.h"
 #include "cluster/coordinator/cleanup/witness_list.h"
 #include "cluster/coordinator/heal/loss_watch.h"
 
@@ -49,6 +50,8 @@ Task<> BeginAfresh(CoordinatorContext& coordinator, Actor by) {
                         .deletes = {keys::Of(keys::kNoBackup)}};
   const Event event = ClusterEvent(std::move(by), "restored", "afresh");
   co_await catalog.meta.Commit(catalog.events.Note(event, std::move(begin)));
+  // New shares and roots must pass the sweeps of their namesakes. See grants.h.
+  (void)co_await Try(ExchangeRevocations(coordinator));
   co_await coordinator.host.Sleep(kTrustFor);  // Until no coordinator remembers a refusal.
 }
 

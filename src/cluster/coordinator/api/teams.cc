@@ -133,6 +133,8 @@ Task<HttpResponse> Add(CoordinatorContext& coordinator, const ApiCall& call) {
     co_return WithToken(coordinator, call, *earlier);
   StoredTeam team = NewTeam(coordinator.host, body.value("name", ""));
   co_await ApplySettings(body, team.record, coordinator.host);
+  co_await coordinator.catalog.teams.table().Refresh();
+  PassSweeps(team.record, coordinator.catalog.teams.table().revoked());
   pb::TokenRecord first;
   first.set_team(team->name());
   NewToken token = MakeToken(coordinator, call, first);

@@ -35,13 +35,17 @@ std::string HashOf(const auto& record, const pb::Grant& grant) {
   return Hex(Sha256(fmt::format("{}:{}:{}", SubjectOf(record), IdText(grant.id()), grant.name())));
 }
 
+// A sweep goes by name, since a newer backup may have a namesake of what was added again.
+std::string NameOf(const pb::DatasetRecord& one) { return one.team() + "/" + one.name(); }
+std::string NameOf(const pb::JobRecord& job) { return IdText(job.id()); }
+
 // One sweep is for all roots of a team.
 std::string HashOfSweep(const pb::TeamRecord& team, const std::string& /*root*/, uint32_t number) {
-  return Hex(Sha256(fmt::format("root-sweep:{}:{}:{}", team.name(), IdText(team.id()), number)));
+  return Hex(Sha256(fmt::format("root-sweep:{}:{}", team.name(), number)));
 }
 
 std::string HashOfSweep(const auto& shared, const std::string& team, uint32_t number) {
-  return Hex(Sha256(fmt::format("share-sweep:{}:{}:{}", IdText(shared.id()), team, number)));
+  return Hex(Sha256(fmt::format("share-sweep:{}:{}:{}", NameOf(shared), team, number)));
 }
 
 std::string HashOfSparing(std::string_view sweep, std::string_view root) {
@@ -70,6 +74,15 @@ bool HasEnded(const auto& record, const pb::Grant& grant, const std::set<std::st
     const std::string sweep = HashOfSweep(record, grant.name(), number);
     if (!revoked.contains(sweep)) return false;
     if (!kHasRoots<decltype(record)> || !Spares(sweep, grant.name(), revoked)) return true;
+  }
+}
+
+// `left` are the team's roots that have not ended. An earlier root outlasts the one that held it.
+void AddUncoveredRoots(const pb::TeamRecord& team, std::vector<std::string>& left) {
+  const std::vector<std::string> before(team.roots().begin(), team.roots().end());
+  for (const pb::Grant& grant : team.grants()) {  // They are sorted, so the wider ones come first.
+    const std::string& root = grant.name();
+    if (IsUnderAny(root, before) && !IsUnderAny(root, left)) left.push_back(root);
   }
 }
 
@@ -121,25 +134,35 @@ template void PassSweeps(pb::DatasetRecord&, const std::set<std::string>&);
 template void PassSweeps(pb::JobRecord&, const std::set<std::string>&);
 template void PassSweeps(pb::TeamRecord&, const std::set<std::string>&);
 
-// It writes the entry again, so that a grant that is given meanwhile passes this sweep too.
-std::optional<MetaTransaction> NextSweep(const MetaEntry& entry, const std::string& team,
-                                         const std::set<std::string>& revoked) {
+// A sweep writes the entry again, so that a grant that is given meanwhile passes it too.
+std::optional<SweepStep> NextSweepStep(const MetaEntry& entry, const std::string& team,
+                                       const std::set<std::string>& revoked) {
   MetaTransaction change{.conditions = {{entry.key, entry.revision}}};
+  bool completes = false;
   const bool is_due = WithRecord(entry.key, entry.value, [&](auto& record) {
+    if constexpr (std::is_same_v<decltype(record), pb::DatasetRecord&>) {
+      if (record.state() == pb::DatasetRecord::REMOVED) return false;  // Another may have its name.
+    }
     const std::set<std::string> names(NamesIn(record).begin(), NamesIn(record).end());
     const uint32_t number = CountSweeps(record, team, revoked);
     const std::string sweep = HashOfSweep(record, team, number);
     if constexpr (kHasRoots<decltype(record)>) {
-      for (const auto& root : names) change.puts.push_back(Revocation(HashOfSparing(sweep, root)));
+      for (const std::string& root : names) {
+        const std::string sparing = HashOfSparing(sweep, root);
+        if (!revoked.contains(sparing)) change.puts.push_back(Revocation(sparing));
+      }
+      if (!change.puts.empty()) return true;
       for (pb::Grant& grant : *record.mutable_grants()) grant.set_sweeps(number + 1);
     } else if (names.contains(team)) {
       return false;
     }
     change.puts.push_back(Revocation(sweep));
     change.puts.push_back({entry.key, Encode(record)});
+    completes = true;
     return true;
   });
-  return is_due ? std::optional(std::move(change)) : std::nullopt;
+  if (!is_due) return std::nullopt;
+  return SweepStep{.change = std::move(change), .completes = completes};
 }
 
 bool ApplyRevocations(std::string_view key, std::string& value,
@@ -161,6 +184,7 @@ bool ApplyRevocations(std::string_view key, std::string& value,
       }
     }
     if (!changed) return false;
+    if constexpr (kHasRoots<decltype(record)>) AddUncoveredRoots(record, names);
     NamesIn(record).Assign(names.begin(), names.end());  // Or a root that holds one would keep it.
     SetGrants(record, names, 0);
     value = Encode(record);

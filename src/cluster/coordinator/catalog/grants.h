@@ -35,10 +35,17 @@ MetaTransaction SetGrants(Record& record, const std::vector<std::string>& names,
 template <typename Record>
 void PassSweeps(Record& record, const std::set<std::string>& revoked);
 
-// The next sweep of a team's entry, or of the shares with `team` in that of a dataset or a job. No
-// value if that is shared with the team again.
-std::optional<MetaTransaction> NextSweep(const MetaEntry& entry, const std::string& team,
-                                         const std::set<std::string>& revoked);
+// Workers hear marks a few at a time, so the roots that a sweep spares are a step of their own.
+// Commit a step only once all of `revoked` is confirmed.
+struct SweepStep {
+  MetaTransaction change;
+  bool completes = false;
+};
+
+// Towards the next sweep of a team's entry, or of the shares with `team` in that of a dataset or a
+// job. No value if that is removed, or shared with the team again.
+std::optional<SweepStep> NextSweepStep(const MetaEntry& entry, const std::string& team,
+                                       const std::set<std::string>& revoked);
 
 // Takes out of any entry of the catalog the grants that `revoked` ends, and withholds a
 // dataset whose removal it has. False if nothing changed.

@@ -155,15 +155,15 @@ Task<> ConfirmWithdrawal(CoordinatorContext& coordinator, std::string key, std::
   TokenTable& table = coordinator.catalog.teams.table();
   int sweeps_due = co_await meta.Get(keys::Of(keys::kLastRestore)) ? 2 : 0;
   while (true) {
-    std::optional<MetaTransaction> sweep;
+    std::optional<SweepStep> step;
     if (sweeps_due > 0) {
       const std::optional<MetaEntry> entry = co_await meta.Get(key);
       co_await table.Refresh();
-      if (entry) sweep = NextSweep(*entry, team, table.revoked());
+      if (entry) step = NextSweepStep(*entry, team, table.revoked());
     }
     co_await ExchangeRevocations(coordinator);
-    if (!sweep) co_return;
-    if (co_await meta.Commit(*std::move(sweep))) --sweeps_due;
+    if (!step) co_return;
+    if (co_await meta.Commit(std::move(step->change)) && step->completes) --sweeps_due;
   }
 }
 

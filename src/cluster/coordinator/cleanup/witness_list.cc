@@ -183,20 +183,24 @@ void RequireMostOfList(const pb::Witnesses& list, const MachineOfWorker& heard,
 }
 
 // Any one worker may have recorded for its machine. Its disk counts as lost only if a new worker
-// there has taken its name.
+// there has taken its name. One that has a list may as well be on an earlier disk.
 pb::Register Absentees(const pb::Register& list, const MachineOfWorker& heard,
-                       const MachineOfWorker& staying, const std::vector<Keeper>& keepers) {
+                       const std::vector<Keeper>& keepers) {
   const MachineOfWorker listed = Listed(list);
-  std::set<std::pair<std::string, std::string>> taken;
+  std::map<std::pair<std::string, std::string>, bool> is_new;
   for (const Keeper& keeper : keepers) {
-    if (staying.contains(keeper.worker()) && !listed.contains(keeper.worker())) {
-      taken.emplace(keeper.machine, keeper.name);
-    }
+    if (!keeper.answer || !heard.contains(keeper.worker())) continue;
+    if (listed.contains(keeper.worker())) continue;
+    is_new[{keeper.machine, keeper.name}] |= keeper.answer->witnesses().present().workers().empty();
   }
   pb::Register absent;
-  for (const pb::Register::Worker& worker : list.workers()) {
+  for (pb::Register::Worker worker : list.workers()) {
     if (heard.contains(WorkerId(worker.id()))) continue;
-    if (!taken.contains({worker.machine(), worker.name()})) *absent.add_workers() = worker;
+    if (const auto other = is_new.find({worker.machine(), worker.name()}); other != is_new.end()) {
+      if (other->second) continue;
+      worker.set_name(worker.name() + " on its other disk");
+    }
+    *absent.add_workers() = std::move(worker);
   }
   return absent;
 }
@@ -301,7 +305,7 @@ Task<> HearWitnesses(CoordinatorContext& coordinator, const std::set<WorkerId>& 
   if (former.provisional) co_return;
   for (const auto& [bytes, list] : lists) RequireMostOfList(list, heard, staying, former);
   for (const auto& [bytes, list] : lists) {
-    RequireWholeList(list, Absentees(list.present(), heard, staying, keepers), staying, former);
+    RequireWholeList(list, Absentees(list.present(), heard, keepers), staying, former);
   }
 }
 
