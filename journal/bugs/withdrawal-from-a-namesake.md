@@ -10,4 +10,7 @@
 
 **Tests.** `test_a_withdrawal_from_a_namesake_ends_what_a_newer_backup_has` and `test_a_team_that_is_added_afresh_keeps_what_its_namesake_lost`.
 
-**Cost.** `team add` takes one more read of etcd. `restore --afresh` cannot wait for workers that it does not know. If all that have a sweep are off then, and the same names get a grant before one is back, that grant ends and must be given again.
+**Cost.** `team add` takes one more read of etcd.
+
+**Open.** `restore --afresh` cannot wait for workers that it does not know. If all that have a sweep are off then, and the same names get a grant before one is back, that grant ends and must be given again.
+`test_a_worker_that_missed_a_fresh_start_ends_no_new_root` is expected to fail. A random id for each fresh start, as part of the sweeps' text, should cure it, but has not been tried.

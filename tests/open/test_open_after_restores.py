@@ -24,3 +24,21 @@ def test_a_restore_on_none_but_replaced_machines_revives_no_token(start_cluster,
     cluster.workers[1].resume()
     with the_bug():
         assert status == 401
+
+
+@open_bug("sweeps go by name, and `restore --afresh` cannot wait for workers that it does not know")
+def test_a_worker_that_missed_a_fresh_start_ends_no_new_root(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=1)
+    add_team(cluster, "a")
+    cluster.run("backup", tmp_path / "backup")
+    lose_metadata_while_off(cluster, [])
+    cluster.run("restore", tmp_path / "backup")
+    cluster.run("team", "set", "a", "--no-roots")
+    lose_metadata_while_off(cluster, cluster.workers)
+    cluster.run("restore", "--afresh")
+    cluster.run("team", "add", "a", "--root=/data")
+    cluster.workers[0].resume()
+    token = add_team(cluster, "b").token
+    cluster.run("team", "revoke", "b", token)  # It hears the worker.
+    with the_bug():
+        assert cluster.json("team", "list")["teams"][0]["roots"] == ["/data"]
