@@ -310,5 +310,99 @@ TEST(AilingWorkers, AJobCommitsWhileOneOfThreeDisksHangs) {
   PlaySeeds({.machines = 3}, CommitBesideAHungDisk);
 }
 
+void ExpectThreeCopiesApartFrom(size_t machine, const Cluster& cluster) {
+  for (const auto& [path, machines] : PlacesOf(cluster, kBlocks)) {
+    EXPECT_GE(machines.size() - machines.count(machine), 3) << path;
+  }
+}
+
+Task<> HangSyncsBeforeTheSeal(Cluster& cluster) {
+  while (PlacesOf(cluster, "/block-list").empty()) co_await cluster.client.Sleep(10us);
+  ++WorkerOn(cluster, 0).disk.sync_hangs;
+}
+
+Task<> LoadOntoADiskThatThenHangs(bool repeats, Cluster& cluster, ApiClient& api) {
+  if (repeats) co_await AddDataset(api, "data", 100'000, 20);
+  TaskGroup fault(cluster.client);
+  fault.Spawn(HangSyncsBeforeTheSeal(cluster));
+  co_await AddDataset(api, "data", 100'000, 20);
+  EXPECT_EQ(fault.running(), 0);
+  ExpectThreeCopiesApartFrom(0, cluster);
+}
+
+TEST(AilingWorkers, ALoadCountsNoCopyOnADiskWhoseSyncsHang) {
+  for (const bool repeats : {false, true}) {
+    PlaySeeds({.machines = 5}, std::bind_front(LoadOntoADiskThatThenHangs, repeats));
+  }
+}
+
+Task<> HangTheSyncsOfAHolder(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 20);
+  ++WorkerOn(cluster, 0).disk.sync_hangs;
+  co_await api.host().Sleep(45s);
+  ExpectThreeCopiesApartFrom(0, cluster);
+}
+
+TEST(AilingWorkers, TheCopiesOnADiskWhoseSyncsHangAreReplaced) {
+  PlaySeeds({.machines = 5}, HangTheSyncsOfAHolder);
+}
+
+Task<> HangTheSyncsOfMostDisks(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 10'000, 2);
+  co_await TimeJob(api, "data", "1", true);
+  const std::string job = (co_await api.Get("/v1/jobs")).at("jobs").at(0).at("job");
+  co_await api.host().Sleep(10s);
+  for (const size_t machine : {0, 1}) ++WorkerOn(cluster, machine).disk.sync_hangs;
+  EXPECT_FALSE((co_await Try(AddDataset(api, "data", 10'000, 2))).ok());
+  co_await api.host().Sleep(5min);
+  EXPECT_EQ((co_await api.Get("/v1/jobs/" + job)).at("all_copies"), false);
+  for (const size_t machine : {0, 1}) --WorkerOn(cluster, machine).disk.sync_hangs;
+  co_await api.host().Sleep(1min);
+  co_await AddDataset(api, "data", 10'000, 2);
+  EXPECT_EQ(co_await Problems(api), "[]");
+}
+
+TEST(AilingWorkers, NoLoadIsConfirmedWhileTheSyncsOfMostDisksHang) {
+  PlaySeeds({.machines = 3}, HangTheSyncsOfMostDisks);
+}
+
+// Their tests take 12 to 30 s, and are out of step.
+Task<> SlowDownAllDisks(Duration call, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 20);
+  co_await api.host().Sleep(1min);
+  const Places before = PlacesOf(cluster, kBlocks);
+  for (Server* worker : cluster.Workers()) {
+    worker->disk.microseconds_per_call = call / 1us;
+    co_await api.host().Sleep(1s);
+  }
+  co_await api.host().Sleep(10min);
+  EXPECT_EQ(PlacesOf(cluster, kBlocks), before);
+}
+
+TEST(AilingWorkers, NoCopyMovesWhileAllDisksAreOnlySlow) {
+  for (const Duration call : {2s, 3s, 4s, 5s}) {
+    PlaySeeds({.machines = 6}, std::bind_front(SlowDownAllDisks, call));
+  }
+}
+
+Task<> SlowDownADrainedDisk(Duration call, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 20);
+  co_await SetDraining(cluster, cluster.machines[0], true);
+  co_await api.host().Sleep(1min);
+  WorkerOn(cluster, 0).disk.microseconds_per_call = call / 1us;
+  int reopened = 0;
+  for (int look = 0; look < 500; ++look) {
+    reopened += (co_await api.Get("/v1/healing")).at("drained").empty() ? 1 : 0;
+    co_await api.host().Sleep(200ms);
+  }
+  EXPECT_EQ(reopened, 0);
+}
+
+TEST(AilingWorkers, AVerySlowDiskDoesNotReopenItsDrain) {
+  for (const Duration call : {2s, 5s}) {
+    PlaySeeds({.machines = 5}, std::bind_front(SlowDownADrainedDisk, call));
+  }
+}
+
 }  // namespace
 }  // namespace eshuf::sim

@@ -137,7 +137,8 @@ void FakeDisk::Call(std::string_view name, Use use, uint64_t bytes) {
     world_->Fail("a server's event loop waits for its disk, in a call of {}", name);
     return;
   }
-  work->disk_hangs = &hangs;
+  if (work->disk_hangs != &sync_hangs)
+    work->disk_hangs = sync_hangs > 0 && name.starts_with("Sync") ? &sync_hangs : &hangs;
   work->disk_bytes += bytes;
   work->disk_done = std::max(work->disk_done, now) + (1us * microseconds_per_call);
   if (hardware == nullptr || (cached && use != Use::kWrite) || bytes == 0) return;

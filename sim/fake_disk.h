@@ -83,6 +83,7 @@ class FakeDisk final : public Disk {
   std::string unreadable_folder;  // It cannot be listed or removed.
   int write_bans = 0;             // Nothing can be changed unless this is 0.
   int hangs = 0;                  // No call returns unless this is 0.
+  int sync_hangs = 0;             // Nor does a sync unless this is.
   int64_t microseconds_per_call = 0;
   Hardware* hardware = nullptr;  // Without it, bytes take no time.
 

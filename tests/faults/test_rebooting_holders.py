@@ -99,6 +99,22 @@ def test_a_reader_waits_for_holders_that_a_new_coordinator_has_not_heard(start_c
     assert read == b"a\n", errors
 
 
+def test_a_reader_waits_for_holders_that_cannot_read_for_a_while(start_cluster, tmp_path):
+    cluster = start_cluster(workers=5, coordinators=1)
+    job, _ = commit_what_cannot_be_rebuilt(cluster, tmp_path)
+    # A link to itself cannot be opened, even by root.
+    aside = {}
+    for number, segment in enumerate([*cluster.folder.glob(f"worker-*/blobs/{job}/s-*")]):
+        aside[segment] = segment.rename(tmp_path / f"aside-{number}")
+        segment.symlink_to(segment.name)
+    with cluster.start("cat", job) as reader:
+        wait_for_failed_rebuilds(cluster, reader)
+        for segment, file in aside.items():
+            file.replace(segment)
+        read, errors = reader.communicate()
+    assert read == b"a\n", errors
+
+
 def test_a_reader_is_told_of_a_loss_once_the_holders_have_said_so(start_cluster, tmp_path):
     cluster = start_cluster(workers=5, coordinators=1)
     job, _ = commit_what_cannot_be_rebuilt(cluster, tmp_path)

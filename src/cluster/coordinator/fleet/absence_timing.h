@@ -11,6 +11,9 @@ namespace eshuf {
 inline constexpr Duration kHealingGrace = 15s;
 inline constexpr Duration kHealingGraceBesideJobs = 60s;
 
+// A disk that stalls is given as long, or this long while most disks stall.
+inline constexpr Duration kCommonDiskStallMax = 5min;
+
 // A silent worker may only be restarting for this long.
 inline constexpr Duration kRestartMax = 60s;
 

@@ -38,7 +38,8 @@ Duty DutyOf(const Observed& worker) {
 }
 
 bool DiskFails(const Observed& worker, const Norm& norm) {
-  return worker.disk_unwritable || (worker.disk_stalls && !norm.most_disks_stall);
+  return worker.disk_unwritable || worker.disk_hangs ||
+         (worker.disk_stalls && !norm.most_disks_stall);
 }
 
 DiskState DiskOf(const Observed& worker, const Norm& norm) {

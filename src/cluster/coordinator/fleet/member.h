@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "cluster/coordinator/fleet/condition.h"
+#include "cluster/coordinator/fleet/disk_stalls.h"
 #include "cluster/coordinator/fleet/sites.h"
 #include "cluster/coordinator/fleet/stalls.h"
 #include "cluster/protocol/ids.h"
@@ -35,6 +36,7 @@ struct Member : Condition {
   Score score;
   Score stall_seconds;  // As in Observed. It fades in the same way.
   Stalls long_stalls;
+  DiskStalls disk_stalls;
   Condition for_jobs;     // The verdict if those count. See Fleet::is_for_job.
   bool ousted = true;     // As in Observed.
   bool replaced = false;  // It is no longer in the register: another has its name, or it is gone.
@@ -52,6 +54,11 @@ struct Member : Condition {
   [[nodiscard]] const std::string& name() const { return heartbeat.name(); }
   [[nodiscard]] const pb::Peer& peer() const { return heartbeat.peer(); }
   [[nodiscard]] std::string_view host() const { return HostOf(peer().address()); }
+
+  // Its copies are then only sources, though it may still list and give them from the page cache.
+  [[nodiscard]] bool FailedItsTest() const {
+    return heartbeat.disk_unwritable() || disk_stalls.hangs();
+  }
 
   // See sites.h. A machine in no rack is a rack of its own.
   [[nodiscard]] const std::string& machine() const { return heartbeat.machine(); }

@@ -141,6 +141,10 @@ Task<> Roster::Run() {
     if (++ticks_ % kDiskAgeTicks == 0) disks_.Age();
     for (auto& [id, member] : members_) {
       ++member.silent_ticks;
+      if (member.live) {
+        member.disk_stalls.Note(kReviewInterval, member.heartbeat.disk_stalls(),
+                                member.disk_fails(), large_jobs_run_);
+      }
       if (member.doubted && ticks_ - member.doubted->last_tick > kSilentTicksMax) {
         member.doubted.reset();
       }
@@ -166,6 +170,7 @@ Observed Roster::Observe(const Member& member) const {
           .refuses_calls = member.doubted && member.doubted->unreachable,
           .disk_unwritable = member.heartbeat.disk_unwritable(),
           .disk_stalls = member.heartbeat.disk_stalls(),
+          .disk_hangs = member.disk_stalls.hangs(),
           .score = member.score.At(host_->Now()),
           .drained = draining_.contains(member.id()) || drained_by_name,
           .gave_notice = member.gave_notice,

@@ -162,6 +162,9 @@ class Roster {
   // Has all workers keep their links' queues short for a few seconds, since more may follow.
   void MakeWayForSmallJob() { make_way_until_ = host_->Now() + 2s; }
 
+  // They can keep a slow disk from ending its test, and healing would then hold them up.
+  void set_large_jobs_run(bool run) { large_jobs_run_ = run; }
+
   // Counts the changes to who is live, and the restarts. Each one is signalled.
   [[nodiscard]] uint64_t generation() const { return generation_; }
   Signal& changed() { return changed_; }
@@ -192,6 +195,7 @@ class Roster {
   Instant started_;
   ClusterClock clock_;
   Instant make_way_until_;
+  bool large_jobs_run_ = false;
   Members members_;
   boost::unordered_flat_map<uint64_t, const Member*> by_id_;  // Only to find them sooner.
   Members unheard_;                                           // Known only from the register.

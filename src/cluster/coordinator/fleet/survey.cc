@@ -32,9 +32,6 @@ size_t AskedAtOnce(size_t blobs, size_t workers) {
 // A disk that fails its test may have lost any copy, though no read has met that yet.
 bool IsSound(const Member& member) { return member.live && !member.disk_fails(); }
 
-// Its worker may still list its blobs from the page cache, and give some of them.
-bool FailedItsTest(const Member& member) { return member.heartbeat.disk_unwritable(); }
-
 // Returns whether all listed holders that answer have their copies.
 Task<bool> Count(Fleet fleet, const Survey& survey, Redundancy& found) {
   const Roster& roster = fleet.roster;
@@ -44,7 +41,7 @@ Task<bool> Count(Fleet fleet, const Survey& survey, Redundancy& found) {
     for (const auto& [name, member] : roster.ByName()) {
       machine_of[member->id()] = LocationOf(*member).machine;
       const bool hangs = member->disk_fails() && member->reach == Reach::kMute;
-      if ((!member->live || hangs || FailedItsTest(*member)) && !member->drains())
+      if ((!member->live || hangs || member->FailedItsTest()) && !member->drains())
         silent.insert(member->id());
     }
   }
@@ -85,7 +82,7 @@ uint64_t FingerprintOf(const Member& worker, uint64_t name_sum) {
   if (name_sum == 0) return 0;
   const Location location = LocationOf(worker);
   const uint64_t run = worker.heartbeat.incarnation() + (worker.drains() ? 1 : 0) +
-                       (FailedItsTest(worker) ? 2 : 0) + location.machine + (3 * location.rack);
+                       (worker.FailedItsTest() ? 2 : 0) + location.machine + (3 * location.rack);
   return XXH3_64bits_withSeed(&name_sum, sizeof name_sum, run);
 }
 
@@ -111,8 +108,7 @@ Copies Survey::Of(const pb::Blob& blob) const {
     if (found && worker.word != Worker::kTrusted ? std::ranges::count(*found, id) > 0
                                                  : worker.word != Worker::kSilent) {
       holders.push_back(HolderOf(id, /*has_it=*/true));
-    } else if (worker.word == Worker::kSilent || worker.folder_unreadable ||
-               worker.unreadable.contains(blob.name())) {
+    } else if (worker.MayHide(blob)) {
       holders.push_back(HolderOf(id, /*has_it=*/false));
     }
   }
@@ -121,6 +117,10 @@ Copies Survey::Of(const pb::Blob& blob) const {
   }
   return CountCopies({holders.data(), holders.size()},
                      IsDocumentName(blob.name()) ? scope_.document_counts : scope_.counts);
+}
+
+bool Survey::Denies(WorkerId id, const pb::Blob& blob) const {
+  return !WorkerOf(id).MayHide(blob) && !WorkerOf(id).disk_failed;
 }
 
 Task<> Survey::ForEachGroup(Host& host, VisitGroup visit) const {
@@ -258,7 +258,7 @@ Task<> Survey::Ask(Fleet fleet, WorkerId id, Duration patience) {
     if (held.ok()) {
       fingerprint_ += FingerprintOf(*member, held.value().name_sum());
       answer.held = std::move(held.value());
-      answer.disk_failed = FailedItsTest(*member);
+      answer.disk_failed = member->FailedItsTest();
     }
   }
   answer.silence = roster.Silence(id) - (grace_ > 0s ? roster.slack() : 0s);
@@ -298,7 +298,8 @@ Task<> Survey::NameStrays(Fleet fleet, WorkerId id, std::vector<uint64_t> marks,
 Task<std::vector<uint64_t>> Survey::Note(Host& host, Answer answer) {
   Worker& worker = workers_[answer.worker] = {
       .location = answer.location,
-      .drains = answer.disk_failed || (answer.is_draining && !scope_.draining_count)};
+      .drains = answer.disk_failed || (answer.is_draining && !scope_.draining_count),
+      .disk_failed = answer.disk_failed};
   if (!answer.held) {
     all_answered_ = false;
     worker.silence = std::max<Duration>(answer.silence, 1us);

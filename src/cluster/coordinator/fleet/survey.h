@@ -110,9 +110,11 @@ class Survey {
   [[nodiscard]] const std::vector<WorkerId>& holders() const { return holders_; }  // Of any blob.
   [[nodiscard]] bool all_answered() const { return all_answered_; }    // And could read all.
   [[nodiscard]] bool asked_in_vain() const { return asked_in_vain_; }  // Of a live worker.
-  [[nodiscard]] bool HasAnswered(WorkerId worker) const {
-    return WorkerOf(worker).word == Worker::kAnswered;
-  }
+
+  // Of a blob of which no copy was found: whether the worker has said that it has none. One that
+  // has met an error, or whose disk fails its test, cannot tell.
+  [[nodiscard]] bool Denies(WorkerId id, const pb::Blob& blob) const;
+
   [[nodiscard]] bool IsOnlyASource(WorkerId worker) const { return WorkerOf(worker).drains; }
   [[nodiscard]] uint64_t NameSumOf(WorkerId worker) const { return WorkerOf(worker).name_sum; }
   [[nodiscard]] uint64_t fingerprint() const { return fingerprint_; }
@@ -124,10 +126,15 @@ class Survey {
     Location location;
     Duration silence = Duration::max();
     bool drains = false;
+    bool disk_failed = false;
     bool is_maintained = false;
     uint64_t name_sum = 0;
     std::set<std::string> unreadable;
     bool folder_unreadable = false;
+
+    [[nodiscard]] bool MayHide(const pb::Blob& blob) const {
+      return word == kSilent || folder_unreadable || unreadable.contains(blob.name());
+    }
   };
 
   static Task<Survey> Begin(Host& host, BlobList blobs, SurveyScope scope, Duration grace);

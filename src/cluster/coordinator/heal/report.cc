@@ -39,9 +39,10 @@ Task<std::optional<Situation>> ReadSituation(MetaStore& meta, const Roster& rost
 uint64_t HashOfWorkers(const Roster& roster) {
   uint64_t sum = 0;
   for (const auto& [id, member] : roster.members()) {
-    const pb::Heartbeat& heard = member.heartbeat;
-    const uint64_t disk = (heard.disk_unwritable() ? 2 : 0) + (member.disk_fails() ? 1 : 0);
-    if (member.live) sum += HashOf({id, StateOf(heard), disk});
+    if (!member.live) continue;
+    const uint64_t disk = (member.FailedItsTest() ? 2 : 0) + (member.disk_fails() ? 1 : 0);
+    // The healer counts on no copy of a drained worker.
+    sum += HashOf({id, StateOf(member.heartbeat), member.duty == Duty::kDrained ? 0 : disk});
   }
   return sum;
 }

@@ -22,7 +22,8 @@ inline constexpr const char* kBytesOutOfReach = "bytes_out_of_reach";
 
 // What the healer's findings rest on: those made in one situation say nothing about another. It is
 // a hash of the healer's claim, of the restores, and of each live worker's id, state and whether
-// its disk fails, and so the same on all coordinators that hear the same workers.
+// its disk fails unless it is drained, and so the same on all coordinators that hear the same
+// workers.
 enum class Situation : uint64_t {};
 
 // No value while there is no healer, or while a backup is being restored.

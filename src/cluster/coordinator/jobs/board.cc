@@ -63,6 +63,7 @@ void Board::Show(const MetaListing& listing) {
     unreserved_at_.pop_front();
   }
   for (const auto& [id, job] : noted_during_look_) Apply(id, job);
+  roster_->set_large_jobs_run(HasLargeJobRunning());
 }
 
 MetaTransaction Board::Admissions::Adding(uint64_t more_disk_bytes) const {

@@ -79,7 +79,7 @@ Task<SegmentList> ConfirmLosses(CoordinatorContext& coordinator, SegmentList sus
   for (const pb::Segment& lost : suspects) {
     std::set<WorkerId>& denied_by = (*denials)[lost.begin()];
     for (const WorkerId holder : HoldersOf(lost.blob())) {
-      if (survey && survey->HasAnswered(holder)) denied_by.insert(holder);
+      if (survey && survey->Denies(holder, lost.blob())) denied_by.insert(holder);
     }
   }
   co_return suspects;

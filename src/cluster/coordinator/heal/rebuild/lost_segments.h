@@ -26,7 +26,7 @@ SegmentList SeemingLosses(const Roster& roster, const PackedEpoch& epoch, uint32
 
 bool CostsAScan(const PackedEpoch& epoch, const SegmentList& segments);
 
-// By each lost segment's first cell, the listed holders that have said that they cannot give it.
+// By each lost segment's first cell, the listed holders that have said that they lack it.
 using Denials = std::map<uint32_t, std::set<WorkerId>>;
 
 // Those of `suspects` that no worker can give just now. If workers turn out to have copies that are

@@ -1,0 +1,29 @@
+# Copies on a disk whose syncs hang still counted
+
+**Found by** an independent tester (a model).
+
+**How it showed.** One disk's syncs never returned, while the page cache served its reads. `health` named it, but loads were confirmed with two sound copies of three,
+and the healer never replaced the copies.
+
+**Causes.** [Only a test that had failed](failing-disk-still-counts.md) voided a disk's copies, and this one's never ended. And a load took the news of a stall for the end of its wait.
+
+**Fix.** A coordinator now times each stall, which begins after 10 s of a test. The disk hangs once it has stalled for 15 s while most others do not, for 60 s beside large jobs,
+or for 5 minutes in any case. Its copies are then only sources, as after a failed test. A load waits until the stall ends or the disk hangs.
+
+**Tests.** In `AilingWorkers`: `ALoadCountsNoCopyOnADiskWhoseSyncsHang`, `TheCopiesOnADiskWhoseSyncsHangAreReplaced` and `NoLoadIsConfirmedWhileTheSyncsOfMostDisksHang`.
+`NoCopyMovesWhileAllDisksAreOnlySlow` guards the other side. The simulator's disks could only hang in all calls, and can now hang in syncs alone.
+
+**Cost.** With real processes, a load's end took 26 to 30 s beside a disk that had just begun to hang, in place of about 10. Large jobs add 45 s.
+Beside one disk with syncs of 12 or 20 s, a repeated load or a last part took 9 to 21 s. A client waits about 16 s for each answer, so by reading, a load can fail beside many disks whose tests take longer, until they are drained.
+A coordinator that has just started times a stall anew, and until then calls the healer's report outdated.
+
+With syncs of 11 or 13 s on all of five disks, a tiny first load was unreliable both before and after. Of six runs before, four ended in 333 to 436 s, one failed to store its blocks,
+and one still ran after 8 minutes. Of six after, one ended in 367 s, two failed to store their blocks, which this change does not touch, and three still ran after 8 to 10 minutes.
+That is too few to rule out that it got worse. In some runs of each kind the healer wrote the part's list anew meanwhile, for a cause that I did not find. With syncs of 6 s, both took 171 s.
+
+**What failed.** With 15 s beside jobs too, `Waves.AWorkerThatCannotWriteDoesNotHoldUpTheOthers` took 56 s, where 48 are allowed: its disk is only slow, but passed for hanging.
+I did not try to void the copies at the first news of a stall. The stalls of disks that are all slow are out of step, so each would stand out now and then.
+
+**Open.** While most disks stall, a load does not wait for one that has ended a stall in the last minute, or it might never end on disks that are all slow.
+If most disks are that slow and then hang, a load in that minute counts their copies. Closing that needs a proof that outlasts a client's request, which was not tried for lack of time.
+`tests/open/test_open_slow_disks.py` shows it.
