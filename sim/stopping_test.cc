@@ -472,6 +472,33 @@ TEST(Stopping, AWorkerThatOnlyAHostHearsStillStays) {
   }
 }
 
+// On waking, they cannot ask the host at once either.
+Task<> PauseNodesBehindACut(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 20);
+  FakeNetwork& stayer = WorkerOn(cluster, 3).process.network();
+  Process& nodes = IdleProcess(cluster);
+  nodes.network().CutBothWays(stayer);
+  for (const size_t machine : {0, 1, 2})
+    WorkerOn(cluster, machine).process.network().CutBothWays(stayer);
+  Nodes machines(cluster, nodes);
+  for (const size_t machine : {0, 1, 2}) machines.StopMachine(machine, 0s);
+  Nodes host(cluster);
+  host.StopHost(0, 0s);
+  co_await cluster.client.Sleep(5s);
+  ++nodes.pauses;
+  co_await cluster.client.Sleep(35s);
+  ++cluster.coordinators.front().process.pauses;
+  --nodes.pauses;
+  co_await cluster.client.Sleep(2s);
+  --cluster.coordinators.front().process.pauses;
+  co_await cluster.client.Sleep(20s);
+  EXPECT_EQ(machines.running(), 3);
+}
+
+TEST(Stopping, ANodesOwnPauseIsNotTheSilenceOfOthers) {
+  PlaySeeds({.machines = 4, .coordinators = 1, .copies = 1}, PauseNodesBehindACut);
+}
+
 Task<> StopAHostBesideAHaltedOne(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 100'000, 10);
   cluster.coordinators[1].Halt(true);

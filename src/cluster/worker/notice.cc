@@ -112,6 +112,7 @@ Task<> NoticeGiver::Give(Duration limit) {
   TaskGroup telling(*host_);
   telling.Spawn(FollowHosts());
   telling.Spawn(TellOwnWorkers());
+  telling.Spawn(WatchForPauses());
   telling.Spawn(WatchForAStop());
   co_await Race(*host_, DrainAndStay(), UntilTimeIsUp());
   if (!drain_is_over_ || (host_->Now() >= ends_ && co_await MustDrainAgain()))
@@ -226,10 +227,23 @@ Task<> NoticeGiver::TellOwnWorkers() {
   }
 }
 
+Task<> NoticeGiver::WatchForPauses() {
+  for (;; co_await host_->Sleep(kHeartbeatInterval)) {
+    if (ran_at_ && host_->Now() - *ran_at_ > kWordAgeMax)
+      has_listened_at_ = host_->Now() + kStayerSilenceMax;
+    ran_at_ = host_->Now();
+  }
+}
+
+// Others have not been silent for as long as this node has been paused.
+bool NoticeGiver::HasListened() const {
+  return ran_at_ && host_->Now() - *ran_at_ <= kWordAgeMax && host_->Now() >= has_listened_at_;
+}
+
 Task<> NoticeGiver::WatchForAStop() {
   for (;; co_await host_->Sleep(kHeartbeatInterval)) {
     const bool any_stays = co_await AnyStays();
-    if (!any_stays && HostsStop()) {
+    if (!any_stays && HostsStop() && HasListened()) {
       all_stop_since_ = all_stop_since_.value_or(host_->Now());
     } else {
       all_stop_since_.reset();

@@ -54,6 +54,7 @@ class NoticeGiver {
   Task<> Follow(size_t index);
   void Note(MetadataHost& from, Instant asked, pb::NoticeReply word);
   Task<> TellOwnWorkers();
+  Task<> WatchForPauses();
   Task<> WatchForAStop();
   Task<bool> AnyStays();
   Task<> AskUnlessOneStays(pb::Peer worker, bool& one_stays);
@@ -69,6 +70,7 @@ class NoticeGiver {
   [[nodiscard]] bool Answers(const MetadataHost& one) const;
   [[nodiscard]] bool MostHosts(const std::function<bool(const MetadataHost&)>& are_so) const;
   [[nodiscard]] bool MayStay(const pb::Peer& worker, const MetadataHost& named_by) const;
+  [[nodiscard]] bool HasListened() const;
   [[nodiscard]] bool HostsStop() const;
   [[nodiscard]] bool WasSignalledWithTheHosts() const;
 
@@ -81,6 +83,8 @@ class NoticeGiver {
   std::optional<Instant> given_at_;
   Instant ends_;  // Only a farewell without a drain can be prolonged.
   std::optional<Instant> all_stop_since_;
+  std::optional<Instant> ran_at_;
+  Instant has_listened_at_ = Instant::min();  // Long enough, after its last pause.
   bool drains_ = true;
   bool drain_is_over_ = false;
   bool gave_up_ = false;  // Its last drain, since the whole cluster stops.
