@@ -38,7 +38,7 @@ Testers called these tests less strict than before, and they stay so:
 
 ## The last fifteen testers
 
-They tested the code that became 0.5.0, and each round of its fixes. The rule for ending notices lost data in seven more ways, which three of them found in turn. No release had that rule.
+They tested the code that became 0.5.0, and each round of its fixes. The rule for ending notices lost data in eight more ways, which four of them found in turn. No release had that rule.
 Every version of it has been broken by the next tester, each time with a rarer fault, so expect more there. One found an older loss: disks whose syncs hang still counted as holders.
 Others found four ways in which a restore undid a withdrawal, and seven in which a copy of a dataset passed for a new source.
 
@@ -46,6 +46,7 @@ Others found four ways in which a restore undid a withdrawal, and seven in which
 |---|---|---|---|---|
 | efee294e | 4 | 41,570 | 93, with dead, read-only and full disks | no violation |
 | 4cc077f4 | 13 | 111,725 | 236, with 16 restores, 33 losses of racks and 22 wrong clocks | four violations, all within seconds of a `vote-empty` on a stale member, which the manual says loses writes |
+| e2a97f2d | 6 | 43,337 | 67 | no violation, and one false alarm about `--keep-last` |
 
 The second tester's checker also gave 37 alarms that it traced to its own harness or to right behaviour, and noticed all 14 changes that it planted in a record.
 
@@ -56,7 +57,9 @@ Reviewers called these tests less strict, and they stay so:
 - In a simulated mass loss whose source's folder is empty, the operator now drains the dead workers. The job waits for their mounts by design.
 - A changed file under its old name in another folder is refused only without `--new-sources`.
 
-They found three others less strict, which were mended: those of slow dictionaries, of a folder's carry, and six cases of takedowns by path.
+They found others less strict, which were mended: those of slow dictionaries, of a folder's carry, of orphans, of a widened root, and six cases of takedowns by path.
+A developer (a model) who had not written them read the new test of room for rebuilds, and two changed tests of a bookmark's first save. The first is as strict as before. The other two now have the run ask for its
+epoch, and the set-up that they had before is now refused, which a new test requires.
 
 ## Not traced
 
