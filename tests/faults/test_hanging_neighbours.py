@@ -100,7 +100,7 @@ def test_an_export_ends_while_all_disks_hang(flag, start_cluster, tmp_path):
     flag.touch()
     export = one.start("export", job, tmp_path / "out")
     try:
-        wait_until(lambda: b"hang" in one.attempt("health").stdout, "the disk hangs")
+        wait_until(lambda: b" hang" in one.attempt("health").stdout, "the disk hangs")
         assert export.poll() is None
         assert within(130, lambda: export.poll() is not None)  # Its patience is 120 s.
         said = export.stderr.read().decode()
