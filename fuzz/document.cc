@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/coordinator/fleet/packed.h"
+#include "cluster/coordinator/documents/packed.h"
 #include "fuzz/harness.h"
 
 namespace eshuf::fuzz {

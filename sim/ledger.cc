@@ -4,7 +4,7 @@
 
 #include "cluster/coordinator/catalog/jobs.h"
 #include "cluster/coordinator/catalog/keys.h"
-#include "cluster/coordinator/fleet/fleet.h"
+#include "cluster/coordinator/documents/fleet.h"
 #include "runtime/base/bytes.h"
 
 namespace eshuf::sim {

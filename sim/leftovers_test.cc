@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "cluster/coordinator/catalog/catalog.h"
-#include "cluster/coordinator/fleet/packed.h"
+#include "cluster/coordinator/documents/packed.h"
 #include "cluster/store/remote_blobs.h"
 #include "runtime/base/checksum.h"
 #include "sim/beds.h"

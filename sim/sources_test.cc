@@ -8,7 +8,7 @@
 #include <string>
 
 #include "cluster/client/load/upload.h"
-#include "cluster/coordinator/fleet/claim.h"
+#include "cluster/coordinator/replicas/claim.h"
 #include "runtime/base/bytes.h"
 #include "sim/beds.h"
 #include "sim/script.h"

@@ -7,7 +7,7 @@
 
 #include "cluster/client/load/session.h"
 #include "cluster/coordinator/catalog/catalog.h"
-#include "cluster/coordinator/fleet/packed.h"
+#include "cluster/coordinator/documents/packed.h"
 #include "cluster/placement/place.h"
 #include "cluster/protocol/digests.h"
 #include "cluster/protocol/load_blocks.h"

@@ -14,10 +14,10 @@
 
 #include "app/cli/api_command.h"
 #include "app/cli/backup_file.h"
-#include "cluster/coordinator/api/backup_timing.h"
 #include "cluster/coordinator/catalog/jobs.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/owners.h"
+#include "cluster/coordinator/restore/backup_timing.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
 

@@ -8,8 +8,8 @@
 #include "app/launch/etcd_access.h"
 #include "app/launch/etcd_log.h"
 #include "app/launch/etcd_voters.h"
-#include "cluster/coordinator/core/who_answers.h"
 #include "cluster/coordinator/meta/etcd_timing.h"
+#include "cluster/coordinator/probes/who_answers.h"
 #include "runtime/base/task_group.h"
 #include "runtime/net/rpc.h"
 

@@ -7,11 +7,11 @@
 #include "cluster/coordinator/api/changes.h"
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/cleanup/chores.h"
-#include "cluster/coordinator/cleanup/revocations.h"
-#include "cluster/coordinator/core/context.h"
-#include "cluster/coordinator/core/shelf_keeper.h"
-#include "cluster/coordinator/core/withdrawn_roots.h"
-#include "cluster/coordinator/fleet/reach.h"
+#include "cluster/coordinator/context/context.h"
+#include "cluster/coordinator/context/shelf_keeper.h"
+#include "cluster/coordinator/probes/reach.h"
+#include "cluster/coordinator/restore/revocations.h"
+#include "cluster/coordinator/source/withdrawn_roots.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/task_group.h"
 #include "runtime/io/address.h"
@@ -83,7 +83,7 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Disk& disk, Listener& rpc_lis
   Scheduler scheduler(host, roster);
   const Fleet fleet{host, rpc, roster, scheduler};
   Catalog catalog(host, meta);
-  Shelves shelves(fleet, disk, server, options);
+  Shelves shelves(fleet, disk, server, options.address, options.all_addresses);
   Documents documents(fleet, shelves);
   Gatekeeper gatekeeper(host, roster.clock(), catalog.teams, options.secret);
   Metrics counters;

@@ -1,7 +1,7 @@
 // A coordinator: it serves the HTTP API and drives jobs, and keeps only copies of documents.
 #pragma once
 
-#include "cluster/coordinator/core/options.h"
+#include "cluster/coordinator/context/options.h"
 #include "cluster/coordinator/meta/meta_store.h"
 #include "runtime/base/task.h"
 #include "runtime/io/disk.h"

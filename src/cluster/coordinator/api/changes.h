@@ -6,7 +6,7 @@
 #include <string>
 
 #include "cluster/coordinator/catalog/catalog.h"
-#include "cluster/coordinator/core/router.h"
+#include "cluster/coordinator/http/router.h"
 #include "cluster/reader/fresh_answers.h"
 #include "runtime/base/task.h"
 

@@ -1,7 +1,7 @@
 #include "cluster/coordinator/api/copy_check.h"
 
-#include "cluster/coordinator/fleet/survey.h"
 #include "cluster/coordinator/heal/report.h"
+#include "cluster/coordinator/replicas/survey.h"
 #include "runtime/io/stream_io.h"
 
 namespace eshuf {

@@ -6,7 +6,7 @@
 #include <string>
 #include <utility>
 
-#include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/context/context.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/reader/fresh_answers.h"
 #include "runtime/base/task.h"

@@ -8,9 +8,9 @@
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/withheld.h"
-#include "cluster/coordinator/cleanup/revocations.h"
 #include "cluster/coordinator/cleanup/withdrawn_jobs.h"
 #include "cluster/coordinator/heal/report.h"
+#include "cluster/coordinator/restore/revocations.h"
 #include "cluster/protocol/ids.h"
 #include "records/format/tokens.h"
 

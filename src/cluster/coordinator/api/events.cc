@@ -8,7 +8,7 @@
 #include <string>
 
 #include "cluster/coordinator/api/services.h"
-#include "cluster/coordinator/core/refusals.h"
+#include "cluster/coordinator/http/refusals.h"
 
 namespace eshuf {
 namespace {

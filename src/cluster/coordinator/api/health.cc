@@ -11,9 +11,9 @@
 
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/quota.h"
-#include "cluster/coordinator/core/who_answers.h"
-#include "cluster/coordinator/fleet/paths.h"
 #include "cluster/coordinator/heal/report.h"
+#include "cluster/coordinator/probes/paths.h"
+#include "cluster/coordinator/probes/who_answers.h"
 #include "cluster/protocol/control.pb.h"
 #include "cluster/protocol/timing.h"
 

@@ -4,10 +4,10 @@
 #include <cstdint>
 #include <nlohmann/json.hpp>
 
-#include "cluster/coordinator/core/context.h"
-#include "cluster/coordinator/core/source/watch.h"
+#include "cluster/coordinator/context/context.h"
 #include "cluster/coordinator/heal/loss_watch.h"
 #include "cluster/coordinator/jobs/board.h"
+#include "cluster/coordinator/source/watch.h"
 #include "runtime/base/signal.h"
 #include "runtime/base/task.h"
 

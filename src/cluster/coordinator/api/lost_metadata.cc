@@ -2,9 +2,9 @@
 
 #include <utility>
 
-#include "cluster/coordinator/cleanup/revocations.h"
-#include "cluster/coordinator/cleanup/witness_list.h"
 #include "cluster/coordinator/heal/loss_watch.h"
+#include "cluster/coordinator/restore/revocations.h"
+#include "cluster/coordinator/restore/witness_list.h"
 
 namespace eshuf {
 namespace {

@@ -2,7 +2,7 @@
 // final.
 #pragma once
 
-#include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/context/context.h"
 #include "runtime/base/task.h"
 
 namespace eshuf {

@@ -2,7 +2,7 @@
 // each drain under a worker's name.
 #pragma once
 
-#include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/context/context.h"
 #include "cluster/protocol/membership.pb.h"
 #include "runtime/base/task.h"
 

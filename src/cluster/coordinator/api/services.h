@@ -2,7 +2,7 @@
 // runs until cancelled. One that keeps no state may return once it has added them.
 #pragma once
 
-#include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/context/context.h"
 #include "cluster/coordinator/jobs/board.h"
 #include "cluster/coordinator/jobs/dispatcher.h"
 #include "cluster/coordinator/jobs/presence.h"

@@ -6,8 +6,8 @@
 #include "cluster/coordinator/api/changes.h"
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/grants.h"
-#include "cluster/coordinator/cleanup/revocations.h"
 #include "cluster/coordinator/cleanup/withdrawn_jobs.h"
+#include "cluster/coordinator/restore/revocations.h"
 
 namespace eshuf {
 namespace {

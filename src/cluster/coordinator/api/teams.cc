@@ -9,9 +9,9 @@
 #include "cluster/coordinator/catalog/grants.h"
 #include "cluster/coordinator/catalog/quota.h"
 #include "cluster/coordinator/catalog/tokens.h"
-#include "cluster/coordinator/cleanup/revocations.h"
 #include "cluster/coordinator/cleanup/withdrawn_jobs.h"
-#include "cluster/coordinator/core/fields.h"
+#include "cluster/coordinator/http/fields.h"
+#include "cluster/coordinator/restore/revocations.h"
 #include "cluster/protocol/roots.h"
 
 namespace eshuf {

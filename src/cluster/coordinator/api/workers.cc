@@ -7,10 +7,10 @@
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/drain_marks.h"
 #include "cluster/coordinator/catalog/keys.h"
-#include "cluster/coordinator/cleanup/revocations.h"
-#include "cluster/coordinator/cleanup/witness_list.h"
-#include "cluster/coordinator/core/fields.h"
 #include "cluster/coordinator/heal/report.h"
+#include "cluster/coordinator/http/fields.h"
+#include "cluster/coordinator/restore/revocations.h"
+#include "cluster/coordinator/restore/witness_list.h"
 #include "cluster/protocol/notice_timing.h"
 
 namespace eshuf {

@@ -1,6 +1,7 @@
 // Tells workers which owners are finished. Since that lasts for ever, an old census is only late.
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/cleanup/chores.h"
+#include "cluster/coordinator/context/repeat.h"
 #include "cluster/protocol/control.pb.h"
 #include "cluster/protocol/ids.h"
 

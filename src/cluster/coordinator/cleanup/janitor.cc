@@ -9,10 +9,11 @@
 #include "cluster/coordinator/catalog/drain_marks.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/cleanup/chores.h"
-#include "cluster/coordinator/cleanup/removed_jobs.h"
 #include "cluster/coordinator/cleanup/uploads.h"
 #include "cluster/coordinator/cleanup/withdrawn_jobs.h"
-#include "cluster/coordinator/core/who_answers.h"
+#include "cluster/coordinator/context/repeat.h"
+#include "cluster/coordinator/probes/who_answers.h"
+#include "cluster/coordinator/restore/removed_jobs.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_timing.h"
 

@@ -1,7 +1,7 @@
 #include "cluster/coordinator/cleanup/uploads.h"
 
 #include "cluster/coordinator/catalog/records.h"
-#include "cluster/coordinator/fleet/survey.h"
+#include "cluster/coordinator/replicas/survey.h"
 
 namespace eshuf {
 

@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-#include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/context/context.h"
 #include "cluster/protocol/ids.h"
 #include "runtime/base/task.h"
 

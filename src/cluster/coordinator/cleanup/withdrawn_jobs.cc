@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "cluster/coordinator/catalog/job_rights.h"
-#include "cluster/coordinator/cleanup/revocations.h"
-#include "cluster/coordinator/core/withdrawn_roots.h"
+#include "cluster/coordinator/restore/revocations.h"
+#include "cluster/coordinator/source/withdrawn_roots.h"
 
 namespace eshuf {
 namespace {

@@ -1,7 +1,7 @@
 // Ends the jobs whose rights have been withdrawn, also those that are queued and have no driver.
 #pragma once
 
-#include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/context/context.h"
 #include "runtime/base/task.h"
 
 namespace eshuf {

@@ -10,11 +10,11 @@
 #include <unordered_map>
 #include <vector>
 
+#include "cluster/coordinator/documents/fleet.h"
 #include "cluster/coordinator/driver/attempt.h"
 #include "cluster/coordinator/driver/bulletin.h"
 #include "cluster/coordinator/driver/conversation.h"
 #include "cluster/coordinator/driver/crew.h"
-#include "cluster/coordinator/fleet/fleet.h"
 #include "cluster/protocol/exchange.pb.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/intervals.h"

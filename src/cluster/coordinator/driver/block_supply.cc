@@ -5,7 +5,7 @@
 #include <tuple>
 #include <utility>
 
-#include "cluster/coordinator/fleet/steps.h"
+#include "cluster/coordinator/documents/steps.h"
 #include "cluster/protocol/timing.h"
 #include "cluster/protocol/waves.h"
 

@@ -21,7 +21,7 @@
 #include "cluster/coordinator/driver/file_readers.h"
 #include "cluster/coordinator/driver/job_blocks.h"
 #include "cluster/coordinator/driver/rereads.h"
-#include "cluster/coordinator/fleet/absentees.h"
+#include "cluster/coordinator/membership/absentees.h"
 #include "cluster/protocol/ids.h"
 
 namespace eshuf {

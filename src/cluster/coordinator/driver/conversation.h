@@ -9,10 +9,10 @@
 #include <string>
 #include <vector>
 
+#include "cluster/coordinator/documents/fleet.h"
 #include "cluster/coordinator/driver/attempt.h"
 #include "cluster/coordinator/driver/bulletin.h"
 #include "cluster/coordinator/driver/crew.h"
-#include "cluster/coordinator/fleet/fleet.h"
 #include "cluster/protocol/timing.h"
 
 namespace eshuf {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/coordinator/fleet/absence_timing.h"
+#include "cluster/coordinator/membership/absence_timing.h"
 #include "cluster/protocol/timing.h"
 
 namespace eshuf {

@@ -12,9 +12,9 @@
 #include <unordered_set>
 #include <vector>
 
+#include "cluster/coordinator/documents/fleet.h"
 #include "cluster/coordinator/driver/job_room.h"
 #include "cluster/coordinator/driver/sizing.h"
-#include "cluster/coordinator/fleet/fleet.h"
 #include "cluster/protocol/exchange.pb.h"
 #include "cluster/protocol/ids.h"
 

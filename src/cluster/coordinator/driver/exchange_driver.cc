@@ -4,7 +4,7 @@
 #include <optional>
 #include <utility>
 
-#include "cluster/coordinator/fleet/steps.h"
+#include "cluster/coordinator/documents/steps.h"
 #include "cluster/protocol/timing.h"
 
 namespace eshuf {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/coordinator/fleet/absentees.h"
+#include "cluster/coordinator/membership/absentees.h"
 
 namespace eshuf {
 namespace {

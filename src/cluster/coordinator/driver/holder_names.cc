@@ -6,7 +6,7 @@
 #include <tuple>
 #include <utility>
 
-#include "cluster/coordinator/fleet/packed.h"
+#include "cluster/coordinator/documents/packed.h"
 #include "cluster/protocol/exchange.pb.h"
 
 namespace eshuf {

@@ -7,7 +7,7 @@
 #include <span>
 #include <string>
 
-#include "cluster/coordinator/fleet/roster.h"
+#include "cluster/coordinator/membership/roster.h"
 #include "cluster/protocol/ids.h"
 
 namespace eshuf {

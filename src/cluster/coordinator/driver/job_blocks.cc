@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/coordinator/fleet/seek_each.h"
-#include "cluster/coordinator/fleet/steps.h"
+#include "cluster/coordinator/documents/steps.h"
+#include "cluster/coordinator/replicas/seek_each.h"
 #include "cluster/protocol/coding.h"
 #include "cluster/protocol/digests.h"
 #include "cluster/protocol/task_memory.h"

@@ -13,11 +13,11 @@
 #include <string>
 #include <vector>
 
+#include "cluster/coordinator/documents/fleet.h"
+#include "cluster/coordinator/documents/packed.h"
 #include "cluster/coordinator/driver/expected_output.h"
 #include "cluster/coordinator/driver/holder_names.h"
 #include "cluster/coordinator/driver/wave_sizing.h"
-#include "cluster/coordinator/fleet/fleet.h"
-#include "cluster/coordinator/fleet/packed.h"
 #include "cluster/protocol/awaited_input.pb.h"
 #include "cluster/protocol/exchange.pb.h"
 #include "cluster/protocol/ids.h"

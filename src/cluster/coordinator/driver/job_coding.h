@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "cluster/coordinator/fleet/packed.h"
+#include "cluster/coordinator/documents/packed.h"
 #include "cluster/protocol/exchange.pb.h"
 #include "cluster/protocol/stored.pb.h"
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/coordinator/fleet/absence_timing.h"
+#include "cluster/coordinator/membership/absence_timing.h"
 
 namespace eshuf {
 namespace {

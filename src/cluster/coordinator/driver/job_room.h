@@ -13,7 +13,7 @@
 #include <string_view>
 #include <utility>
 
-#include "cluster/coordinator/fleet/fleet.h"
+#include "cluster/coordinator/documents/fleet.h"
 #include "cluster/protocol/ids.h"
 
 namespace eshuf {

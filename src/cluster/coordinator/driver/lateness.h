@@ -1,5 +1,5 @@
-// Measures how long one job waits for each worker, has fleet/condition.h judge that, and adds to
-// the late ones' scores. A wrong verdict costs only work, within the budget of ExtraWork, since
+// Measures how long one job waits for each worker, has membership/condition.h judge that, and adds
+// to the late ones' scores. A wrong verdict costs only work, within the budget of ExtraWork, since
 // every task gives the same bytes whoever runs it.
 #pragma once
 

@@ -4,7 +4,7 @@
 #include <utility>
 #include <vector>
 
-#include "cluster/coordinator/fleet/absence_timing.h"
+#include "cluster/coordinator/membership/absence_timing.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/timing.h"
 #include "runtime/base/task_group.h"

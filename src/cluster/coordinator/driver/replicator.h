@@ -10,8 +10,8 @@
 
 #include "cluster/coordinator/driver/shard_cuts.h"
 #include "cluster/coordinator/driver/shuffle.h"
-#include "cluster/coordinator/fleet/copier.h"
-#include "cluster/coordinator/fleet/survey.h"
+#include "cluster/coordinator/replicas/copier.h"
+#include "cluster/coordinator/replicas/survey.h"
 #include "cluster/protocol/stored.pb.h"
 #include "runtime/base/task.h"
 

@@ -1,4 +1,4 @@
-#include "cluster/coordinator/fleet/scheduler.h"
+#include "cluster/coordinator/scheduling/scheduler.h"
 
 #include <gtest/gtest.h>
 

@@ -7,7 +7,7 @@
 #include <ranges>
 #include <utility>
 
-#include "cluster/coordinator/fleet/steps.h"
+#include "cluster/coordinator/documents/steps.h"
 #include "cluster/protocol/coding.h"
 #include "cluster/protocol/exchange.pb.h"
 #include "cluster/protocol/timing.h"

@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-#include "cluster/coordinator/fleet/fleet.h"
+#include "cluster/coordinator/documents/fleet.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/stored.pb.h"
 

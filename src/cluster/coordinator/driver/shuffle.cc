@@ -5,11 +5,11 @@
 #include <optional>
 #include <utility>
 
+#include "cluster/coordinator/documents/steps.h"
 #include "cluster/coordinator/driver/exchange_driver.h"
 #include "cluster/coordinator/driver/plan.h"
 #include "cluster/coordinator/driver/replicator.h"
 #include "cluster/coordinator/driver/shard_cuts.h"
-#include "cluster/coordinator/fleet/steps.h"
 #include "cluster/protocol/waves.h"
 #include "records/input/input.h"
 #include "records/order/mixture.h"

@@ -11,9 +11,9 @@
 #include <utility>
 #include <vector>
 
-#include "cluster/coordinator/fleet/blocks_wanted.h"
-#include "cluster/coordinator/fleet/fleet.h"
-#include "cluster/coordinator/fleet/packed.h"
+#include "cluster/coordinator/documents/fleet.h"
+#include "cluster/coordinator/documents/packed.h"
+#include "cluster/coordinator/replicas/blocks_wanted.h"
 #include "cluster/protocol/awaited_input.pb.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/stored.pb.h"

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "cluster/coordinator/fleet/roster.h"
+#include "cluster/coordinator/membership/roster.h"
 #include "cluster/protocol/limits.h"
 
 namespace eshuf {

@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "cluster/coordinator/fleet/fleet.h"
+#include "cluster/coordinator/documents/fleet.h"
 #include "cluster/protocol/ids.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/task_group.h"

@@ -7,7 +7,7 @@
 #include <span>
 
 #include "cluster/coordinator/driver/attempts.h"
-#include "cluster/coordinator/fleet/condition.h"
+#include "cluster/coordinator/membership/condition.h"
 
 namespace eshuf {
 

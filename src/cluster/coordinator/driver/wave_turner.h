@@ -7,7 +7,7 @@
 #include "cluster/coordinator/driver/attempts.h"
 #include "cluster/coordinator/driver/run_planner.h"
 #include "cluster/coordinator/driver/segment_planner.h"
-#include "cluster/coordinator/fleet/wave_line.h"
+#include "cluster/coordinator/scheduling/wave_line.h"
 
 namespace eshuf {
 

@@ -12,9 +12,9 @@
 #include <utility>
 #include <vector>
 
-#include "cluster/coordinator/fleet/copier.h"
 #include "cluster/coordinator/heal/balance.h"
 #include "cluster/coordinator/heal/plan.h"
+#include "cluster/coordinator/replicas/copier.h"
 #include "cluster/protocol/ids.h"
 #include "runtime/base/signal.h"
 #include "runtime/base/task.h"

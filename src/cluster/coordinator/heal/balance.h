@@ -11,8 +11,8 @@
 #include <unordered_map>
 #include <vector>
 
-#include "cluster/coordinator/fleet/roster.h"
-#include "cluster/coordinator/fleet/takers.h"
+#include "cluster/coordinator/membership/roster.h"
+#include "cluster/coordinator/membership/takers.h"
 #include "cluster/protocol/ids.h"
 
 namespace eshuf {

@@ -6,7 +6,7 @@
 #include <string>
 #include <utility>
 
-#include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/context/context.h"
 #include "cluster/coordinator/heal/loss_watch.h"
 #include "cluster/coordinator/heal/newer_data.h"
 #include "cluster/coordinator/heal/report.h"

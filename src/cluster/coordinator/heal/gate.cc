@@ -8,8 +8,8 @@
 #include <utility>
 
 #include "cluster/coordinator/catalog/keys.h"
-#include "cluster/coordinator/fleet/absence_timing.h"
 #include "cluster/coordinator/heal/report.h"
+#include "cluster/coordinator/membership/absence_timing.h"
 #include "cluster/store/segment.h"
 #include "runtime/base/task_group.h"
 

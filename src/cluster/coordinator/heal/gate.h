@@ -11,7 +11,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/context/context.h"
 #include "cluster/coordinator/heal/plan.h"
 #include "runtime/base/task.h"
 

@@ -6,12 +6,12 @@
 #include <utility>
 #include <vector>
 
-#include "cluster/coordinator/core/source/reread.h"
-#include "cluster/coordinator/fleet/absence_timing.h"
-#include "cluster/coordinator/fleet/room_for_copies.h"
 #include "cluster/coordinator/heal/gate.h"
 #include "cluster/coordinator/heal/mend.h"
 #include "cluster/coordinator/heal/rearrange.h"
+#include "cluster/coordinator/membership/absence_timing.h"
+#include "cluster/coordinator/replicas/room_for_copies.h"
+#include "cluster/coordinator/source/reread.h"
 #include "cluster/protocol/limits.h"
 
 namespace eshuf {

@@ -6,12 +6,12 @@
 #include <functional>
 #include <set>
 
-#include "cluster/coordinator/core/context.h"
-#include "cluster/coordinator/fleet/copier.h"
+#include "cluster/coordinator/context/context.h"
 #include "cluster/coordinator/heal/agenda.h"
 #include "cluster/coordinator/heal/balance.h"
 #include "cluster/coordinator/heal/rebuild/rebuilder.h"
 #include "cluster/coordinator/heal/see.h"
+#include "cluster/coordinator/replicas/copier.h"
 #include "runtime/base/task.h"
 #include "runtime/base/task_group.h"
 

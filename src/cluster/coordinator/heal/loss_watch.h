@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/context/context.h"
 #include "runtime/base/task.h"
 
 namespace eshuf {

@@ -9,7 +9,7 @@
 #include <utility>
 #include <vector>
 
-#include "cluster/coordinator/fleet/steps.h"
+#include "cluster/coordinator/documents/steps.h"
 
 namespace eshuf {
 namespace {

@@ -5,9 +5,9 @@
 #include <functional>
 #include <optional>
 
-#include "cluster/coordinator/core/context.h"
-#include "cluster/coordinator/fleet/copier.h"
+#include "cluster/coordinator/context/context.h"
 #include "cluster/coordinator/heal/plan.h"
+#include "cluster/coordinator/replicas/copier.h"
 #include "runtime/base/task.h"
 
 namespace eshuf {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <unordered_set>
 
-#include "cluster/coordinator/fleet/steps.h"
+#include "cluster/coordinator/documents/steps.h"
 #include "runtime/base/bytes.h"
 
 namespace eshuf {

@@ -4,10 +4,10 @@
 #include <cstdint>
 #include <functional>
 
-#include "cluster/coordinator/core/context.h"
-#include "cluster/coordinator/fleet/copier.h"
+#include "cluster/coordinator/context/context.h"
 #include "cluster/coordinator/heal/balance.h"
 #include "cluster/coordinator/heal/see.h"
+#include "cluster/coordinator/replicas/copier.h"
 #include "runtime/base/task.h"
 
 namespace eshuf {

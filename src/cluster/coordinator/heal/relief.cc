@@ -4,7 +4,7 @@
 #include <string>
 #include <utility>
 
-#include "cluster/coordinator/fleet/absence_timing.h"
+#include "cluster/coordinator/membership/absence_timing.h"
 #include "runtime/base/bytes.h"
 
 namespace eshuf {

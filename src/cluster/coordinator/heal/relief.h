@@ -2,7 +2,7 @@
 // which, so it goes on healing, and offers its place to any coordinator that hears more.
 #pragma once
 
-#include "cluster/coordinator/fleet/roster.h"
+#include "cluster/coordinator/membership/roster.h"
 #include "cluster/coordinator/meta/meta_store.h"
 #include "runtime/base/task.h"
 

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/coordinator/core/holdings/search.h"
-#include "cluster/coordinator/fleet/absence_timing.h"
-#include "cluster/coordinator/fleet/held_blobs.h"
+#include "cluster/coordinator/holdings/search.h"
+#include "cluster/coordinator/membership/absence_timing.h"
+#include "cluster/coordinator/replicas/held_blobs.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {

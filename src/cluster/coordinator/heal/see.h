@@ -6,10 +6,10 @@
 #include <unordered_map>
 #include <vector>
 
-#include "cluster/coordinator/core/context.h"
-#include "cluster/coordinator/core/holdings/holding.h"
-#include "cluster/coordinator/fleet/room_for_copies.h"
-#include "cluster/coordinator/fleet/survey.h"
+#include "cluster/coordinator/context/context.h"
+#include "cluster/coordinator/holdings/holding.h"
+#include "cluster/coordinator/replicas/room_for_copies.h"
+#include "cluster/coordinator/replicas/survey.h"
 #include "runtime/base/task.h"
 
 namespace eshuf {

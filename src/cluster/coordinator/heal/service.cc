@@ -11,9 +11,6 @@
 #include <vector>
 
 #include "cluster/coordinator/catalog/keys.h"
-#include "cluster/coordinator/fleet/absence_timing.h"
-#include "cluster/coordinator/fleet/claim.h"
-#include "cluster/coordinator/fleet/room_for_copies.h"
 #include "cluster/coordinator/heal/drain.h"
 #include "cluster/coordinator/heal/healer.h"
 #include "cluster/coordinator/heal/newer_data.h"
@@ -21,6 +18,9 @@
 #include "cluster/coordinator/heal/report.h"
 #include "cluster/coordinator/heal/unlisted.h"
 #include "cluster/coordinator/jobs/admission.h"
+#include "cluster/coordinator/membership/absence_timing.h"
+#include "cluster/coordinator/replicas/claim.h"
+#include "cluster/coordinator/replicas/room_for_copies.h"
 #include "cluster/protocol/ids.h"
 #include "runtime/base/bytes.h"
 

@@ -2,7 +2,7 @@
 // and epochs, and any of them answers GET /v1/healing with what that one found last.
 #pragma once
 
-#include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/context/context.h"
 #include "cluster/coordinator/heal/rebuild/rebuilder.h"
 #include "cluster/coordinator/jobs/board.h"
 #include "runtime/base/task.h"

@@ -7,9 +7,9 @@
 #include <utility>
 #include <vector>
 
-#include "cluster/coordinator/fleet/absence_timing.h"
-#include "cluster/coordinator/fleet/held_blobs.h"
 #include "cluster/coordinator/heal/newer_data.h"
+#include "cluster/coordinator/membership/absence_timing.h"
+#include "cluster/coordinator/replicas/held_blobs.h"
 #include "cluster/protocol/load_blocks.h"
 #include "cluster/store/remote_blobs.h"
 #include "cluster/store/segment.h"

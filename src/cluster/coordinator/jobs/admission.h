@@ -16,7 +16,7 @@
 
 #include "cluster/coordinator/catalog/catalog.pb.h"
 #include "cluster/coordinator/catalog/datasets.h"
-#include "cluster/coordinator/fleet/roster.h"
+#include "cluster/coordinator/membership/roster.h"
 #include "runtime/base/priority.h"
 
 namespace eshuf {

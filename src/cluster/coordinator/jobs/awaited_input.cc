@@ -6,10 +6,10 @@
 #include <vector>
 
 #include "cluster/coordinator/catalog/quota.h"
-#include "cluster/coordinator/core/holdings/search.h"
-#include "cluster/coordinator/core/withdrawn_roots.h"
-#include "cluster/coordinator/fleet/absentees.h"
-#include "cluster/coordinator/fleet/survey.h"
+#include "cluster/coordinator/holdings/search.h"
+#include "cluster/coordinator/membership/absentees.h"
+#include "cluster/coordinator/replicas/survey.h"
+#include "cluster/coordinator/source/withdrawn_roots.h"
 #include "cluster/protocol/exchange.pb.h"
 
 namespace eshuf {

@@ -11,8 +11,8 @@
 #include <utility>
 
 #include "cluster/coordinator/catalog/jobs.h"
-#include "cluster/coordinator/fleet/roster.h"
 #include "cluster/coordinator/jobs/timing.h"
+#include "cluster/coordinator/membership/roster.h"
 #include "cluster/coordinator/meta/meta_store.h"
 #include "cluster/protocol/ids.h"
 #include "runtime/base/signal.h"

@@ -5,11 +5,11 @@
 #include <set>
 #include <utility>
 
-#include "cluster/coordinator/core/holdings/search.h"
-#include "cluster/coordinator/core/withdrawn_roots.h"
-#include "cluster/coordinator/fleet/survey.h"
+#include "cluster/coordinator/holdings/search.h"
+#include "cluster/coordinator/holdings/top_up.h"
 #include "cluster/coordinator/jobs/admission.h"
-#include "cluster/coordinator/jobs/top_up.h"
+#include "cluster/coordinator/replicas/survey.h"
+#include "cluster/coordinator/source/withdrawn_roots.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/task_group.h"
 

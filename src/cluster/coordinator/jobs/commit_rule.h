@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "cluster/coordinator/catalog/datasets.h"
-#include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/context/context.h"
 #include "cluster/coordinator/driver/shuffle.h"
 #include "runtime/base/task.h"
 

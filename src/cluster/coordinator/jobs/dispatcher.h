@@ -15,7 +15,7 @@
 #include <utility>
 #include <vector>
 
-#include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/context/context.h"
 #include "cluster/coordinator/driver/shuffle.h"
 #include "cluster/coordinator/jobs/admission.h"
 #include "cluster/coordinator/jobs/board.h"

@@ -11,7 +11,7 @@
 #include "cluster/coordinator/catalog/jobs.h"
 #include "cluster/coordinator/catalog/lists.h"
 #include "cluster/coordinator/catalog/withheld.h"
-#include "cluster/coordinator/core/fields.h"
+#include "cluster/coordinator/http/fields.h"
 #include "cluster/coordinator/jobs/admission.h"
 #include "cluster/coordinator/jobs/mix_fields.h"
 #include "cluster/coordinator/jobs/recipes.h"

@@ -7,7 +7,7 @@
 
 #include "cluster/coordinator/catalog/datasets.h"
 #include "cluster/coordinator/catalog/records.h"
-#include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/context/context.h"
 #include "records/order/number_set.h"
 #include "runtime/base/task.h"
 #include "runtime/io/host.h"

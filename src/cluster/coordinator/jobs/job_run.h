@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "cluster/coordinator/catalog/jobs.h"
-#include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/context/context.h"
 #include "cluster/coordinator/driver/shuffle.h"
 #include "cluster/coordinator/jobs/presence.h"
 #include "runtime/base/task.h"

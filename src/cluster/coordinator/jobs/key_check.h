@@ -5,8 +5,8 @@
 #include <memory>
 #include <span>
 
-#include "cluster/coordinator/fleet/fleet.h"
-#include "cluster/coordinator/fleet/packed.h"
+#include "cluster/coordinator/documents/fleet.h"
+#include "cluster/coordinator/documents/packed.h"
 #include "runtime/base/task.h"
 
 namespace eshuf {

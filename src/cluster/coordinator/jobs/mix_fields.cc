@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/coordinator/core/fields.h"
+#include "cluster/coordinator/http/fields.h"
 #include "records/order/exclusions.h"
 #include "records/order/mix_report.h"
 #include "records/order/mixture.h"

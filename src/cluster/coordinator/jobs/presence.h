@@ -11,7 +11,7 @@
 #include <set>
 #include <string>
 
-#include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/context/context.h"
 #include "cluster/coordinator/jobs/board.h"
 #include "cluster/protocol/control.pb.h"
 #include "runtime/base/task.h"

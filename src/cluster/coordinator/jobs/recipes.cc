@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "cluster/coordinator/catalog/lists.h"
-#include "cluster/coordinator/core/holdings/search.h"
+#include "cluster/coordinator/holdings/search.h"
 #include "cluster/protocol/coding.h"
 #include "cluster/protocol/digests.h"
 #include "records/format/tokens.h"

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/context/context.h"
 #include "records/order/after.h"
 #include "records/order/recipe.h"
 #include "runtime/base/task.h"

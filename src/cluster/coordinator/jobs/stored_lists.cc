@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "cluster/coordinator/catalog/lists.h"
-#include "cluster/coordinator/core/fields.h"
+#include "cluster/coordinator/http/fields.h"
 #include "records/order/exclusions.h"
 #include "runtime/base/bytes.h"
 

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "cluster/coordinator/api/services.h"
-#include "cluster/coordinator/core/holdings/holding.h"
+#include "cluster/coordinator/holdings/holding.h"
 #include "cluster/protocol/limits.h"
 #include "cluster/protocol/load_messages.pb.h"
 

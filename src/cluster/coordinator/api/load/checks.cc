@@ -5,9 +5,9 @@
 #include <utility>
 #include <vector>
 
-#include "cluster/coordinator/fleet/held_blobs.h"
-#include "cluster/coordinator/fleet/steps.h"
-#include "cluster/coordinator/fleet/survey.h"
+#include "cluster/coordinator/documents/steps.h"
+#include "cluster/coordinator/replicas/held_blobs.h"
+#include "cluster/coordinator/replicas/survey.h"
 #include "cluster/protocol/load_blocks.h"
 #include "cluster/protocol/worker_state.h"
 #include "records/input/input.h"

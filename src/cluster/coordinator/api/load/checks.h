@@ -11,9 +11,9 @@
 
 #include "cluster/coordinator/api/load/receipts.h"
 #include "cluster/coordinator/catalog/catalog.pb.h"
-#include "cluster/coordinator/fleet/blob_list.h"
-#include "cluster/coordinator/fleet/fleet.h"
-#include "cluster/coordinator/fleet/survey.h"
+#include "cluster/coordinator/documents/blob_list.h"
+#include "cluster/coordinator/documents/fleet.h"
+#include "cluster/coordinator/replicas/survey.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/limits.h"
 #include "cluster/protocol/load_messages.pb.h"

@@ -6,9 +6,9 @@
 #include <string>
 #include <string_view>
 
-#include "cluster/coordinator/core/holdings/holding.h"
-#include "cluster/coordinator/core/source/stretches.h"
-#include "cluster/coordinator/fleet/blob_list.h"
+#include "cluster/coordinator/documents/blob_list.h"
+#include "cluster/coordinator/holdings/holding.h"
+#include "cluster/coordinator/source/stretches.h"
 #include "cluster/protocol/coding.h"
 #include "cluster/protocol/digests.h"
 #include "cluster/protocol/load_blocks.h"

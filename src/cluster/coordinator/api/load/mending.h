@@ -5,7 +5,7 @@
 #include <functional>
 #include <vector>
 
-#include "cluster/coordinator/fleet/packed.h"
+#include "cluster/coordinator/documents/packed.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/source.pb.h"
 

@@ -6,7 +6,7 @@
 #include <map>
 #include <utility>
 
-#include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/context/context.h"
 #include "cluster/protocol/ids.h"
 #include "runtime/base/task.h"
 #include "runtime/base/task_group.h"

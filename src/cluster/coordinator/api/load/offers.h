@@ -6,7 +6,7 @@
 #include <deque>
 #include <string>
 
-#include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/context/context.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_messages.pb.h"
 

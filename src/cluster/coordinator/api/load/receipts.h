@@ -7,7 +7,7 @@
 #include <optional>
 #include <string_view>
 
-#include "cluster/coordinator/fleet/packed.h"
+#include "cluster/coordinator/documents/packed.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/limits.h"
 #include "cluster/protocol/load_messages.pb.h"

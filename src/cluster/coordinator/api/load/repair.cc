@@ -9,9 +9,9 @@
 #include "cluster/coordinator/api/load/calls.h"
 #include "cluster/coordinator/api/load/checks.h"
 #include "cluster/coordinator/api/load/mending.h"
-#include "cluster/coordinator/core/holdings/holding.h"
-#include "cluster/coordinator/core/source/probe.h"
-#include "cluster/coordinator/fleet/survey.h"
+#include "cluster/coordinator/holdings/holding.h"
+#include "cluster/coordinator/replicas/survey.h"
+#include "cluster/coordinator/source/probe.h"
 
 namespace eshuf {
 namespace {

@@ -11,7 +11,7 @@
 #include <utility>
 #include <vector>
 
-#include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/context/context.h"
 #include "cluster/coordinator/heal/rebuild/rebuilder.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/reader/fresh_answers.h"

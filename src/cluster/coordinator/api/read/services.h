@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "cluster/coordinator/api/read/epochs.h"
-#include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/context/context.h"
 #include "cluster/coordinator/heal/rebuild/rebuilder.h"
 #include "cluster/reader/reader.h"
 #include "runtime/base/task.h"

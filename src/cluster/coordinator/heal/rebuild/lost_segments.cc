@@ -4,8 +4,8 @@
 #include <optional>
 #include <utility>
 
-#include "cluster/coordinator/core/holdings/holding.h"
-#include "cluster/coordinator/core/holdings/search.h"
+#include "cluster/coordinator/holdings/holding.h"
+#include "cluster/coordinator/holdings/search.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/timing.h"
 #include "runtime/base/task_group.h"

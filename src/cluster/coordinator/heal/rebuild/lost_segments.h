@@ -9,8 +9,8 @@
 #include <set>
 #include <vector>
 
-#include "cluster/coordinator/core/context.h"
-#include "cluster/coordinator/fleet/packed.h"
+#include "cluster/coordinator/context/context.h"
+#include "cluster/coordinator/documents/packed.h"
 #include "cluster/protocol/stored.pb.h"
 #include "runtime/base/task.h"
 

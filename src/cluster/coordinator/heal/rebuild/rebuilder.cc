@@ -5,13 +5,13 @@
 #include <utility>
 
 #include "cluster/coordinator/catalog/keys.h"
-#include "cluster/coordinator/core/gatekeeper.h"
-#include "cluster/coordinator/core/holdings/holding.h"
-#include "cluster/coordinator/core/holdings/search.h"
-#include "cluster/coordinator/core/withdrawn_roots.h"
-#include "cluster/coordinator/fleet/claim.h"
 #include "cluster/coordinator/heal/rebuild/remake.h"
 #include "cluster/coordinator/heal/rebuild/slow_holders.h"
+#include "cluster/coordinator/holdings/holding.h"
+#include "cluster/coordinator/holdings/search.h"
+#include "cluster/coordinator/http/gatekeeper.h"
+#include "cluster/coordinator/replicas/claim.h"
+#include "cluster/coordinator/source/withdrawn_roots.h"
 #include "cluster/protocol/timing.h"
 #include "runtime/base/bytes.h"
 

@@ -14,7 +14,7 @@
 #include <set>
 #include <string>
 
-#include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/context/context.h"
 #include "cluster/coordinator/heal/rebuild/lost_segments.h"
 #include "cluster/protocol/ids.h"
 #include "runtime/base/signal.h"

@@ -5,12 +5,12 @@
 #include <utility>
 #include <vector>
 
-#include "cluster/coordinator/core/holdings/holding.h"
-#include "cluster/coordinator/core/holdings/search.h"
-#include "cluster/coordinator/core/source/reread.h"
-#include "cluster/coordinator/core/source/stretches.h"
 #include "cluster/coordinator/driver/rebuild.h"
+#include "cluster/coordinator/holdings/holding.h"
+#include "cluster/coordinator/holdings/search.h"
 #include "cluster/coordinator/jobs/job_run.h"
+#include "cluster/coordinator/source/reread.h"
+#include "cluster/coordinator/source/stretches.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/timing.h"
 #include "records/format/manifest.h"

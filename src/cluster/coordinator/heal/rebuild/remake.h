@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cluster/coordinator/catalog/jobs.h"
-#include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/context/context.h"
 #include "cluster/coordinator/driver/shuffle.h"
 #include "cluster/coordinator/heal/rebuild/lost_segments.h"
 #include "runtime/base/task.h"

@@ -7,8 +7,8 @@
 
 #include <cstddef>
 
-#include "cluster/coordinator/fleet/fleet.h"
-#include "cluster/coordinator/fleet/packed.h"
+#include "cluster/coordinator/documents/fleet.h"
+#include "cluster/coordinator/documents/packed.h"
 #include "cluster/coordinator/heal/rebuild/lost_segments.h"
 #include "runtime/base/task.h"
 

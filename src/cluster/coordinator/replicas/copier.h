@@ -1,0 +1,158 @@
+// Has workers fetch copies from each other: as many as the links carry, or only a trickle while a
+// large job runs.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <set>
+#include <span>
+#include <unordered_map>
+#include <utility>
+#include <vector>
+
+#include "cluster/coordinator/documents/fleet.h"
+#include "cluster/coordinator/membership/takers.h"
+#include "cluster/protocol/blobs.pb.h"
+#include "cluster/protocol/ids.h"
+#include "runtime/base/signal.h"
+#include "runtime/base/task.h"
+
+namespace eshuf {
+
+// Copies are made in this order. Those from kDataset on only trickle while a large job runs. Up to
+// kDataset, a worker that dawdles is given up for another.
+enum class Urgency : uint8_t {
+  kCommit,          // A job waits for it.
+  kLeavingBlock,    // Only draining workers have it. It may use the disks' reserve.
+  kLastCopy,        // Of a block. It may use the reserve while no segment is lost.
+  kLeavingSegment,  // Only draining workers have it.
+  kLeavingCache,    // The same of a block whose source is its durable copy.
+  kMakingRoom,      // For a lost segment that fits on no disk. It may use the reserve too.
+  kDataset,
+  kSmallEpoch,
+  kLargeEpoch,
+  kEvening,
+};
+
+// Whether work whose plan has been outdated since then has kept a new drain waiting for long
+// enough.
+bool HoldsUpADrain(const Roster& roster, Instant since, Instant now);
+
+// Copies that were planned together, and that something more urgent may overtake.
+class CopyBatch {
+ public:
+  CopyBatch(Host& host, std::function<bool()> is_outdated)
+      : host_(&host), is_outdated_(std::move(is_outdated)) {}
+
+  [[nodiscard]] bool called_off() const { return called_off_; }
+
+ private:
+  friend class Copier;
+
+  // Of the copies that have been made.
+  struct Times {
+    Duration taken{};
+    Duration allowed{};
+  };
+
+  Task<> Watch(const Roster& roster);
+
+  Host* host_;
+  std::function<bool()> is_outdated_;
+  bool called_off_ = false;
+  size_t under_way_ = 0;
+  Times times_;
+  std::unordered_map<WorkerId, Times> times_by_source_;
+};
+
+// Several copies at once fill a link better than one, since each also waits for two disks.
+inline constexpr uint32_t kCopiesForEachLink = 4;
+
+// A blob, or several that go the same way in one call. It does not own them.
+struct Cargo {
+  explicit(false) Cargo(const pb::Blob& blob) : blobs(&blob, 1), bytes(blob.size()) {}
+  explicit Cargo(std::span<const pb::Blob> several) : blobs(several) {
+    for (const pb::Blob& blob : blobs) bytes += blob.size();
+  }
+
+  std::span<const pb::Blob> blobs;
+  uint64_t bytes = 0;
+};
+
+class Copier {
+ public:
+  explicit Copier(Fleet fleet) : fleet_(fleet) {}
+
+  // Copies the cargo from one of `sources` to a worker with room, which PlaceCopy chooses beside
+  // the holders `apart`. Returns that worker, or nothing if none could get it.
+  Task<std::optional<WorkerId>> Copy(Cargo cargo, std::vector<WorkerId> sources,
+                                     std::vector<WorkerId> apart, Urgency urgency,
+                                     size_t set_size = 0, CopyBatch* batch = nullptr);
+
+  // The same to one worker.
+  Task<bool> CopyTo(Cargo cargo, std::vector<WorkerId> sources, const Member& destination,
+                    Urgency urgency, CopyBatch& batch);
+
+  // Runs the steps that ask for a batch's copies, enough at once to keep all links busy. They are
+  // taken from all over their list, since neighbours in a document often have the same holder.
+  // Once the plan is outdated no more begin, and it returns when those under way have ended. A new
+  // drain waits only briefly for them.
+  Task<> Run(CopyBatch& batch, size_t count, std::function<Task<>(size_t)> step);
+
+  void SetLargeJobsRunning(bool running);
+
+  // Of segments that have no copy left. Copies leave room to rebuild them.
+  void set_bytes_lost(uint64_t bytes) { bytes_lost_ = bytes; }
+  void RaiseBytesLost(uint64_t at_least) { bytes_lost_ = std::max(bytes_lost_, at_least); }
+
+  [[nodiscard]] uint64_t bytes_copied() const { return bytes_copied_; }
+
+ private:
+  // Lets a number of transfers run at once, the most urgent first.
+  struct Gate {
+    size_t limit = SIZE_MAX;
+    size_t running = 0;
+    size_t load = 0;                      // Running or waiting.
+    uint64_t bytes_given = 0;             // To a receiver, so far.
+    Instant slow_until = Instant::min();  // Of a receiver that has dawdled.
+    TurnLine line;
+  };
+  class Passage;
+
+  Task<> Pace();
+  Task<> Paced(Task<> step);
+  [[nodiscard]] bool HasRoom(const Member& worker, Cargo cargo, Urgency urgency) const;
+  const Member* ChooseDestination(Cargo cargo, std::span<const WorkerId> apart,
+                                  const std::set<WorkerId>& tried, Urgency urgency,
+                                  size_t set_size);
+
+  // `choose` is called when a source is free. It names the destination, or null for none. A copy
+  // that dawdles is given up after `patience` times the usual wait, or never if that is 0.
+  Task<bool> Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency urgency,
+                      std::function<const Member*()> choose, CopyBatch* batch, int patience = 0,
+                      bool is_retry = false);
+  Task<bool> Carry(Cargo cargo, const pb::CopyBlob& request, const Member& destination,
+                   Task<> watch, CopyBatch* batch);
+  Task<> ThrowIfItDawdles(Cargo cargo, WorkerId destination, int patience);
+  Task<> ThrowIfOutrun(Cargo cargo, WorkerId source, WorkerId destination, int patience,
+                       CopyBatch& batch);
+
+  Fleet fleet_;
+  Takers takers_{fleet_.roster, fleet_.is_for_job};
+  Semaphore pacing_{1};
+  size_t steps_ = 0;
+  Gate beside_jobs_;
+  std::optional<uint64_t> trickles_in_;         // The generation of the roster.
+  std::unordered_map<WorkerId, Gate> sending_;  // By worker. So is the next.
+  std::unordered_map<WorkerId, Gate> receiving_;
+  uint64_t bytes_lost_ = 0;
+  uint64_t bytes_given_ = 0;
+  uint64_t bytes_copied_ = 0;
+  Duration time_taken_{};  // By the copies that have been made. So is the next.
+  Duration time_allowed_{};
+};
+
+}  // namespace eshuf

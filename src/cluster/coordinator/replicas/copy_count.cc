@@ -1,0 +1,62 @@
+#include "cluster/coordinator/replicas/copy_count.h"
+
+#include <algorithm>
+#include <boost/container/flat_set.hpp>
+#include <boost/container/small_vector.hpp>
+#include <utility>
+
+namespace eshuf {
+namespace {
+
+// No excuse leaves a blob with fewer live copies.
+constexpr size_t kLiveCopiesMin = 2;
+
+}  // namespace
+
+std::vector<WorkerId> Copies::Readable() const {
+  std::vector<WorkerId> workers = good;
+  workers.insert(workers.end(), other.begin(), other.end());
+  return workers;
+}
+
+// A copy that is away stands for one that is owed, but takes the place of none that is possible.
+size_t CopyCounts::Missing(const Copies& copies) const {
+  const size_t live_min = copies.other.empty() ? 0 : 1;
+  const size_t live = std::max(owed - std::min(owed, copies.away.size()), live_min);
+  const size_t goal = std::min(live, possible);
+  return goal - std::min(goal, copies.good.size());
+}
+
+Copies CountCopies(std::span<const CopyHolder> holders, CopyCounts counts) {
+  Copies copies;
+  copies.good.reserve(holders.size());
+  boost::container::small_flat_set<uint64_t, 8> machines;
+  boost::container::small_vector<const CopyHolder*, 8> absent;
+  for (const CopyHolder& holder : holders) {
+    if (holder.state != CopyHolder::kHasIt) {
+      absent.push_back(&holder);
+      continue;
+    }
+    const bool is_good = !holder.drains && machines.insert(holder.machine).second;
+    (is_good ? copies.good : copies.other).push_back(holder.id);
+  }
+  // So that the order of the list makes no difference.
+  std::ranges::sort(absent, {},
+                    [](const CopyHolder* one) { return std::pair(one->state, one->id); });
+  // A drain ends only once all copies are live, so it would wait for the maintenance to end.
+  const bool moves = !copies.other.empty() || std::ranges::any_of(holders, &CopyHolder::drains);
+  const auto is_awaited = [&](const CopyHolder& holder) {
+    if (holder.state == CopyHolder::kRestarting) return !holder.drains || !copies.readable();
+    if (holder.excuse == CopyHolder::kJobsRun) return copies.good.size() >= kLiveCopiesMin;
+    if (holder.excuse == CopyHolder::kNone || copies.good.empty() || moves) return false;
+    return copies.good.size() >= kLiveCopiesMin ||
+           copies.away.size() + kLiveCopiesMin < counts.possible;
+  };
+  for (const CopyHolder* const holder : absent) {
+    const bool is_away = is_awaited(*holder) && machines.insert(holder->machine).second;
+    (is_away ? copies.away : copies.gone).push_back(holder->id);
+  }
+  return copies;
+}
+
+}  // namespace eshuf

@@ -1,0 +1,233 @@
+#include "cluster/coordinator/restore/removed_jobs.h"
+
+#include <algorithm>
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cluster/coordinator/restore/revocations.h"
+#include "cluster/coordinator/restore/witness_list.h"
+#include "cluster/protocol/control.pb.h"
+#include "cluster/protocol/finished_owners.pb.h"
+#include "runtime/base/task_group.h"
+
+namespace eshuf {
+namespace {
+
+constexpr size_t kAskedAtOnce = 128;
+constexpr size_t kRemovedAtOnce = 32;
+constexpr size_t kRemovedInARound = 500;  // So that a step of a restore ends in its time.
+constexpr size_t kIdsInAMessage = 8192;
+constexpr Duration kPatience = 2s;
+constexpr Duration kRemovalPatience = 1s;
+constexpr Duration kSlowRemovalPatience = 4s;
+
+static_assert(kIdsInAMessage % 2 == 0);  // No range is cut in two.
+
+struct Contact {
+  WorkerId id;
+  uint64_t incarnation = 0;
+  pb::Peer peer;
+  std::string machine;
+};
+
+Task<std::vector<Contact>> LiveWorkers(Roster& roster) {
+  co_await roster.Settled();
+  std::vector<Contact> live;
+  for (const auto& [id, member] : roster.members()) {
+    if (!member.live) continue;
+    live.push_back({id, member.heartbeat.incarnation(), member.peer(), member.machine()});
+  }
+  co_return live;
+}
+
+std::span<const uint64_t> PageAt(std::span<const uint64_t> ids, size_t at) {
+  return ids.subspan(at, std::min(kIdsInAMessage, ids.size() - at));
+}
+
+// The live owners that workers know to be finished, with those workers.
+using Revived = std::map<uint64_t, std::vector<const Contact*>>;
+
+struct Exchange {
+  std::vector<uint64_t> live;             // To ask about.
+  std::vector<uint64_t> finished_bounds;  // To tell.
+  Revived revived;
+  std::set<WorkerId> answered;
+};
+
+Task<> ExchangeWith(RpcClient& rpc, const Contact& worker, Exchange& exchange) {
+  for (size_t at = 0; at < exchange.live.size(); at += kIdsInAMessage) {
+    const std::span<const uint64_t> page = PageAt(exchange.live, at);
+    pb::WhichAreFinished asked;
+    asked.mutable_owners()->Assign(page.begin(), page.end());
+    auto finished = co_await Try(rpc.Ask<pb::WhichAreFinished>(worker.peer, asked, kPatience));
+    if (!finished.ok()) co_return;
+    for (const uint64_t id : finished.value().owners()) exchange.revived[id].push_back(&worker);
+  }
+  for (size_t at = 0; at < exchange.finished_bounds.size(); at += kIdsInAMessage) {
+    const std::span<const uint64_t> page = PageAt(exchange.finished_bounds, at);
+    pb::FinishedOwners told;
+    told.mutable_bounds()->Assign(page.begin(), page.end());
+    if (!(co_await Try(rpc.Ask<pb::Empty>(worker.peer, told, kPatience))).ok()) co_return;
+  }
+  exchange.answered.insert(worker.id);
+}
+
+Task<> ExchangeWithAll(const Fleet& fleet, const std::vector<Contact>& workers,
+                       Exchange& exchange) {
+  co_await ForEach(fleet.host, workers.size(), kAskedAtOnce,
+                   [&](size_t i) { return ExchangeWith(fleet.rpc, workers[i], exchange); });
+}
+
+bool IsMarkedAsEnded(Catalog& catalog, JobId job) {
+  return catalog.teams.table().revoked().contains(HashOfEnd(job));
+}
+
+// An owner finishes for good, so only metadata that went back in time has a finished one as live. A
+// job that was cancelled since the census is no longer live, and keeps its record.
+Task<> RemoveAgain(Jobs& jobs, Catalog& catalog, JobId id, size_t& removed) {
+  while (removed < kRemovedInARound) {
+    const std::optional<StoredJob> job = co_await jobs.Get(id);
+    if (!job) co_return;
+    if (!IsMarkedAsEnded(catalog, id) && !co_await catalog.meta.Get(keys::Of(keys::kLive, id))) {
+      co_return;
+    }
+    if (!co_await jobs.Remove(*job, Actor(), "it had ended after the backup")) continue;
+    ++removed;
+    co_return;
+  }
+}
+
+// False if some may be left for another round.
+Task<bool> RemoveSome(CoordinatorContext& coordinator, MetaStore& meta, const Revived& revived) {
+  Jobs jobs(meta, coordinator.catalog.owners, coordinator.catalog.events);
+  std::vector<uint64_t> ids;
+  for (const auto& [id, witnesses] : revived) ids.push_back(id);
+  size_t removed = 0;
+  co_await ForEach(coordinator.host, ids.size(), kRemovedAtOnce, [&](size_t i) {
+    return RemoveAgain(jobs, coordinator.catalog, JobId(ids[i]), removed);
+  });
+  co_return removed < kRemovedInARound;
+}
+
+// A few folders may be of a history that the cluster has given up, as by going back from an
+// upgrade. So they are believed only about what a restore has brought back. Those that are not
+// believed are asked again, until most machines agree.
+Task<> DropDoubtful(CoordinatorContext& coordinator, Exchange& exchange) {
+  if (exchange.revived.empty()) co_return;
+  Catalog& catalog = coordinator.catalog;
+  const bool restored = (co_await catalog.meta.Get(keys::Of(keys::kLastRestore))).has_value();
+  const Revived claimed = exchange.revived;
+  for (const auto& [id, witnesses] : claimed) {
+    std::set<std::string_view> machines;
+    for (const Contact* witness : witnesses) machines.insert(witness->machine);
+    if (2 * machines.size() > coordinator.fleet.roster.MachinesInAll()) continue;
+    if (restored && co_await catalog.owners.IsRestored(OwnerId(id))) continue;
+    for (const Contact* witness : witnesses) exchange.answered.erase(witness->id);
+    exchange.revived.erase(id);
+  }
+}
+
+Task<> Tell(const Fleet& fleet, Exchange& exchange) {
+  const std::vector<Contact> workers = co_await LiveWorkers(fleet.roster);
+  co_await ExchangeWithAll(fleet, workers, exchange);
+}
+
+Task<> RecordEnd(CoordinatorContext& coordinator, JobId job) {
+  // One slow worker holds up no removal for long, but all of them may be slow.
+  for (const Duration patience : {kRemovalPatience, kSlowRemovalPatience}) {
+    Exchange exchange{.finished_bounds = {job, job + 1}};
+    const Result<> told = co_await Try(
+        Within(coordinator.host, patience, "the workers", Tell(coordinator.fleet, exchange)));
+    const Result<> lasts =
+        co_await Try(RequireWitnesses(coordinator, exchange.answered, Ending::kRemoval));
+    if (lasts.ok()) co_return;
+    if (told.ok() || patience == kSlowRemovalPatience) throw Error(lasts.error());
+  }
+}
+
+// Once any worker may know of an epoch's end, it must go, even if its successors are removed.
+Task<> ExpireNow(CoordinatorContext& coordinator, StoredJob& job) {
+  const int64_t now = coordinator.clock().UnixSeconds();
+  if (job->expires() != 0 && job->expires() <= now) co_return;
+  job.record.set_expires(now);
+  std::optional<StoredJob> stored = co_await coordinator.catalog.jobs.Update(job);
+  if (!stored) throw Error(ErrorKind::kConflict, "job {} changed as it expired", IdText(job->id()));
+  job = *std::move(stored);
+}
+
+}  // namespace
+
+Task<> TellOfRemoval(CoordinatorContext& coordinator, JobId job) {
+  MetaStore& meta = coordinator.catalog.meta;
+  co_await RequireNoRestore(meta);
+  const Result<> lasts = co_await Try(RecordEnd(coordinator, job));
+  if (lasts.ok()) {
+    if (co_await meta.Get(keys::Of(keys::kTokens, HashOfEnd(job)))) {
+      co_await ConfirmRemovals(coordinator);
+    }
+  } else if (co_await MayHaveBackup(meta)) {
+    // For ConfirmingAbsence.
+    co_await coordinator.catalog.teams.MarkRevoked(std::vector(1, HashOfEnd(job)));
+    throw Error(lasts.error().kind(), "the job has ended, but {}", lasts.error().what());
+  }
+}
+
+Task<> AnnounceRemoval(CoordinatorContext& coordinator, StoredJob& job) {
+  MetaStore& meta = coordinator.catalog.meta;
+  co_await RequireNoRestore(meta);
+  if (co_await MayHaveBackup(meta)) {
+    std::set<WorkerId> live;
+    for (const Contact& one : co_await LiveWorkers(coordinator.fleet.roster)) live.insert(one.id);
+    co_await RequireWitnesses(coordinator, std::move(live), Ending::kRemoval);
+    co_await ExpireNow(coordinator, job);
+  }
+  const Result<> lasts = co_await Try(RecordEnd(coordinator, JobId(job->id())));
+  if (!lasts.ok() && co_await MayHaveBackup(meta)) throw Error(lasts.error());
+}
+
+Task<bool> RemoveRevivedJobs(CoordinatorContext& coordinator, const FormerCluster& former) {
+  Catalog& catalog = coordinator.catalog;
+  if (former.machines == 0 && (co_await catalog.meta.Glimpse(keys::Of(keys::kJobTeams))).count == 0)
+    co_return true;
+  const Census census = co_await catalog.owners.TakeCensus();
+  Exchange exchange{.live = {census.live().begin(), census.live().end()}};
+  const std::vector<Contact> workers = co_await LiveWorkers(coordinator.fleet.roster);
+  co_await ExchangeWithAll(coordinator.fleet, workers, exchange);
+  if (!co_await RemoveSome(coordinator, catalog.unfenced, exchange.revived)) co_return false;
+  co_await HearWitnesses(coordinator, exchange.answered, former);
+  co_await GatherRevocations(coordinator, former);
+  Revived marked;
+  for (const MetaEntry& entry :
+       (co_await catalog.meta.List(keys::Of(keys::kJobTeams), 0)).entries) {
+    if (IsMarkedAsEnded(catalog, JobId(StoredId(entry.key)))) marked[StoredId(entry.key)] = {};
+  }
+  co_return co_await RemoveSome(coordinator, catalog.unfenced, marked);
+}
+
+Task<> RemovedJobs::CatchUp(CoordinatorContext& coordinator) {
+  Catalog& catalog = coordinator.catalog;
+  const std::optional<MetaEntry> freed = co_await catalog.meta.Get(keys::Of(keys::kFreed));
+  const int64_t revision = freed ? freed->revision : 0;
+  std::vector<Contact> behind = co_await LiveWorkers(coordinator.fleet.roster);
+  std::erase_if(behind, [&](const Contact& worker) {
+    return told_[worker.id] == std::pair(worker.incarnation, revision);
+  });
+  if (behind.empty()) co_return;
+  const Census census = co_await catalog.owners.TakeCensus();
+  // The end of a restore changes the key again.
+  if (co_await catalog.meta.Get(keys::Of(keys::kRestoring))) co_return;
+  Exchange exchange{.live = {census.live().begin(), census.live().end()},
+                    .finished_bounds = census.FinishedBounds()};
+  co_await ExchangeWithAll(coordinator.fleet, behind, exchange);
+  co_await DropDoubtful(coordinator, exchange);
+  if (!co_await RemoveSome(coordinator, catalog.meta, exchange.revived)) co_return;
+  for (const Contact& worker : behind) {
+    if (exchange.answered.contains(worker.id)) told_[worker.id] = {worker.incarnation, revision};
+  }
+}
+
+}  // namespace eshuf

@@ -1,0 +1,210 @@
+#include "cluster/coordinator/restore/revocations.h"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+#include <ranges>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "cluster/coordinator/catalog/grants.h"
+#include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/context/repeat.h"
+#include "cluster/coordinator/restore/witness_list.h"
+#include "cluster/protocol/revocations.h"
+#include "cluster/protocol/revocations.pb.h"
+#include "cluster/store/witness_file.h"
+
+namespace eshuf {
+namespace {
+
+constexpr size_t kAskedAtOnce = 128;
+constexpr Duration kPatience = 2s;
+constexpr Duration kPeriod = 5s;
+constexpr Duration kListPeriod = 1s;
+
+// For each worker, its incarnation and the sum of a list that it has all of.
+using Told = std::map<WorkerId, std::pair<uint64_t, uint64_t>>;
+
+std::set<WorkerId> WorkersIn(const Told& told) {
+  const auto ids = std::views::keys(told);
+  return {ids.begin(), ids.end()};
+}
+
+// The hashes past `after`, up to `last`.
+struct HashRange {
+  std::string after;
+  std::string last;
+};
+
+std::vector<HashRange> RangesThatDiffer(const HashSums& ours, const pb::RevokedSums& theirs) {
+  std::vector<HashRange> ranges;
+  bool follows = false;
+  for (int byte = 0; const uint64_t sum : ours) {
+    const bool differs = byte >= theirs.sums_size() || theirs.sums(byte) != sum;
+    const std::string digits = fmt::format("{:02x}", byte++);
+    if (differs && !follows) ranges.push_back({.after = digits});
+    if (differs) ranges.back().last = digits + std::string(kTokenHashDigits - digits.size(), 'f');
+    follows = differs;
+  }
+  return ranges;
+}
+
+pb::RevokedTokens FirstPage(const std::set<std::string>& known, const HashRange& range) {
+  pb::RevokedTokens page;
+  page.set_after(range.after);
+  page.set_last(range.last);
+  auto hash = known.upper_bound(range.after);
+  for (size_t count = 1; hash != known.end() && *hash <= page.last(); ++hash, ++count) {
+    page.mutable_hashes()->append(*hash);
+    if (count == kHashesInAMessage) page.set_last(*hash);
+  }
+  return page;
+}
+
+// Adds to `news` what only the worker has.
+Task<> Tell(CoordinatorContext& coordinator, const Member& worker, std::set<std::string>& news,
+            Told& told) {
+  const TokenTable& table = coordinator.catalog.teams.table();
+  RpcClient& rpc = coordinator.fleet.rpc;
+  const HashSums ours = table.sums_of_revoked();
+  const std::pair state(worker.heartbeat.incarnation(), std::reduce(ours.begin(), ours.end()));
+  if (const auto last = told.find(worker.id()); last != told.end() && last->second == state)
+    co_return;
+  const pb::RevokedSums question;
+  auto theirs = co_await Try(rpc.Ask<pb::RevokedSums>(worker.peer(), question, kPatience));
+  if (!theirs.ok()) co_return;
+  for (HashRange& range : RangesThatDiffer(ours, theirs.value())) {
+    while (range.after != range.last) {
+      const pb::RevokedTokens page = FirstPage(table.revoked(), range);
+      auto others = co_await Try(rpc.Ask<pb::RevokedTokens>(worker.peer(), page, kPatience));
+      if (!others.ok()) co_return;
+      news.merge(SplitTokenHashes(others.value().hashes()));
+      range.after = others.value().last();
+    }
+  }
+  told[worker.id()] = state;
+}
+
+Task<> Learn(CoordinatorContext& coordinator, std::set<std::string> news) {
+  if (news.empty()) co_return;
+  Teams& teams = coordinator.catalog.teams;
+  co_await teams.table().Refresh();  // Another coordinator may just have told the workers.
+  std::erase_if(news, [&](const auto& hash) { return teams.table().revoked().contains(hash); });
+  // First, since they are news only once.
+  if (!news.empty()) {
+    std::set<std::string> all = teams.table().revoked();  // A sweep is read with those before it.
+    all.insert(news.begin(), news.end());
+    co_await ApplyRevocations(coordinator.catalog.unfenced, all);
+  }
+  co_await teams.MarkRevoked({news.begin(), news.end()});
+}
+
+// Of the list as the TokenTable has it.
+Task<> Exchange(CoordinatorContext& coordinator, Told& told) {
+  co_await coordinator.fleet.roster.Settled();
+  std::vector<const Member*> live;
+  for (const auto& [id, member] : coordinator.fleet.roster.members()) {
+    if (member.live) live.push_back(&member);
+  }
+  std::set<std::string> news;
+  co_await ForEach(coordinator.host, live.size(), kAskedAtOnce,
+                   [&](size_t i) { return Tell(coordinator, *live[i], news, told); });
+  co_await Learn(coordinator, std::move(news));
+}
+
+// Nobody counts as told until the news are stored.
+Task<> CatchUp(CoordinatorContext& coordinator, Told& told) {
+  TokenTable& table = coordinator.catalog.teams.table();
+  co_await table.Refresh();
+  const bool is_blank =
+      table.empty() && !co_await coordinator.catalog.meta.Get(keys::Of(keys::kLastRestore));
+  Told now = is_blank ? Told() : told;
+  if (!is_blank) co_await Exchange(coordinator, now);
+  told = std::move(now);
+}
+
+Task<> Confirm(CoordinatorContext& coordinator, Ending ending, std::string_view outcome) {
+  TokenTable& table = coordinator.catalog.teams.table();
+  co_await table.Refresh();
+  const HashSums sums = table.sums_of_revoked();
+  Told told;
+  (void)co_await Try(Within(coordinator.host, kPeriod, "the workers", Exchange(coordinator, told)));
+  const Result<> lasts = co_await Try(RequireWitnesses(coordinator, WorkersIn(told), ending));
+  if (!lasts.ok()) throw Error(lasts.error().kind(), "{}, but {}", outcome, lasts.error().what());
+  table.set_confirmed(sums);
+}
+
+Task<> ConfirmIfBackedUp(CoordinatorContext& coordinator, std::string_view outcome) {
+  const Result<> lasts = co_await Try(Confirm(coordinator, Ending::kRemoval, outcome));
+  if (!lasts.ok() && co_await MayHaveBackup(coordinator.catalog.meta)) throw Error(lasts.error());
+}
+
+}  // namespace
+
+Task<> ExchangeRevocations(CoordinatorContext& coordinator) {
+  return Confirm(coordinator, Ending::kWithdrawal, "the access has ended");
+}
+
+// A backup may have a sweep that no worker heard of, whose number is then used again. But a sweep
+// is stored only once those before it are confirmed, so the second one here is later than any.
+Task<> ConfirmWithdrawal(CoordinatorContext& coordinator, std::string key, std::string team) {
+  MetaStore& meta = coordinator.catalog.meta;
+  TokenTable& table = coordinator.catalog.teams.table();
+  int sweeps_due = co_await meta.Get(keys::Of(keys::kLastRestore)) ? 2 : 0;
+  while (true) {
+    std::optional<SweepStep> step;
+    if (sweeps_due > 0) {
+      const std::optional<MetaEntry> entry = co_await meta.Get(key);
+      co_await table.Refresh();
+      if (entry) step = NextSweepStep(*entry, team, table.revoked());
+    }
+    co_await ExchangeRevocations(coordinator);
+    if (!step) co_return;
+    if (co_await meta.Commit(std::move(step->change)) && step->completes) --sweeps_due;
+  }
+}
+
+Task<bool> MayHaveBackup(MetaStore& meta) {
+  co_return !co_await meta.Get(keys::Of(keys::kNoBackup)) || !co_await IsInUse(meta);
+}
+
+Task<> ConfirmRemovals(CoordinatorContext& coordinator) {
+  return ConfirmIfBackedUp(coordinator, "that has taken effect");
+}
+
+Task<HttpResponse> ConfirmingAbsence(CoordinatorContext& coordinator, Task<HttpResponse> request) {
+  Result<HttpResponse> answer = co_await Try(std::move(request));
+  if (answer.Is(ErrorKind::kNotFound)) {
+    TokenTable& table = coordinator.catalog.teams.table();
+    co_await table.Refresh();
+    if (!table.is_confirmed()) co_await ConfirmIfBackedUp(coordinator, answer.error().what());
+  }
+  co_return std::move(answer.value());
+}
+
+Task<> GatherRevocations(CoordinatorContext& coordinator, const FormerCluster& former) {
+  TokenTable& table = coordinator.catalog.teams.table();
+  co_await table.Refresh();
+  Told told;
+  co_await Exchange(coordinator, told);
+  const std::set<WorkerId> answered = WorkersIn(told);
+  co_await HearWitnesses(coordinator, answered, former);
+  co_await table.Refresh();
+}
+
+Task<> KeepExchangingRevocations(CoordinatorContext& coordinator) {
+  Host& host = coordinator.host;
+  WitnessFile witnesses(host, coordinator.disk);
+  coordinator.server.Handle(witnesses, &WitnessFile::Exchange);
+  Told told;
+  WitnessHerald herald;
+  const auto tell_revocations = [&] { return CatchUp(coordinator, told); };
+  const auto tell_witnesses = [&] { return herald.CatchUp(coordinator); };
+  co_await Race(host, Repeat(host, "revocations_unshared", kPeriod, tell_revocations),
+                Repeat(host, "revocations_unshared", kListPeriod, tell_witnesses));
+}
+
+}  // namespace eshuf

@@ -1,0 +1,98 @@
+#include "cluster/coordinator/source/watch.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+#include <utility>
+
+#include "cluster/coordinator/source/probe.h"
+#include "cluster/coordinator/source/stretches.h"
+#include "cluster/coordinator/source/withdrawn_roots.h"
+
+namespace eshuf {
+namespace {
+
+constexpr size_t kRequestsInALook = 16;
+constexpr int kFilesInARequest = 16;
+constexpr Duration kLookMax = 3s;
+constexpr Duration kLookLasts = 1s;
+
+}  // namespace
+
+// Silent workers change nothing of what is known, and a busy store undoes no proof.
+Task<> SourceWatch::Ask(Fleet fleet, pb::CheckFiles request, int first_file, Watched& watched) {
+  const Semaphore::Permit turn = co_await requests_.Acquire();
+  const Result<> probed = co_await Try(ProbeFiles(fleet, request));
+  if (probed.ok() || probed.Is(ErrorKind::kInvalid)) watched.refusals.erase(first_file);
+  if (probed.ok() || probed.Is(ErrorKind::kUnavailable)) co_return;
+  watched.refusals.emplace(first_file, probed.error());
+}
+
+// The files that were refused come first, so that it soon shows when they are back.
+Task<> SourceWatch::Check(CoordinatorContext& coordinator, const pb::DatasetRecord& dataset,
+                          Watched& watched) {
+  const auto document = co_await coordinator.documents.Dataset(dataset.contents().document());
+  const pb::SignedRoots roots = co_await PresentRoots(coordinator, dataset.team());
+  const auto& files = document->rest().files();
+  std::set<int> firsts;
+  for (const int first : watched.refusals | std::views::keys) firsts.insert(first);
+  for (; firsts.size() < kRequestsInALook && watched.next_file < files.size();
+       watched.next_file += kFilesInARequest) {
+    firsts.insert(watched.next_file);
+  }
+  if (watched.next_file >= files.size()) watched.next_file = 0;
+  TaskGroup asking(coordinator.host);
+  for (const int first : firsts) {
+    pb::CheckFiles request;
+    *request.mutable_roots() = roots;
+    for (int index = first; index < std::min(first + kFilesInARequest, files.size()); ++index) {
+      *request.mutable_unit()->add_extents() = WholeSourceOf(files[index]);
+    }
+    asking.Spawn(Ask(coordinator.fleet, std::move(request), first, watched));
+  }
+  co_await asking.Join();
+}
+
+Task<> SourceWatch::CheckInTurn(CoordinatorContext& coordinator, pb::DatasetRecord dataset,
+                                Watched& watched) {
+  const Semaphore::Permit turn = co_await datasets_.Acquire();
+  (void)co_await Try(Check(coordinator, dataset, watched));
+  watched.due = coordinator.host.Now() + kLookLasts;
+  watched.is_checking = false;
+  one_ended_.NotifyAll();
+}
+
+Task<size_t> SourceWatch::Look(CoordinatorContext& coordinator) {
+  Host& host = coordinator.host;
+  std::map<OwnerId, pb::DatasetRecord> caches;
+  for (const auto& [key, dataset] : *co_await coordinator.catalog.all_datasets.Read()) {
+    if (dataset->contents().cached()) caches.emplace(dataset->id(), dataset.record);
+  }
+  std::erase_if(watched_, [&](const auto& one) { return !caches.contains(one.first); });
+  for (const auto& [id, cache] : caches) {
+    Watched& watched = watched_[id];
+    if (watched.is_checking || host.Now() < watched.due) continue;
+    watched.is_checking = true;
+    watched.check.emplace(host).Spawn(CheckInTurn(coordinator, cache, watched));
+  }
+  const Instant end = host.Now() + kLookMax;
+  while (host.Now() < end &&
+         std::ranges::any_of(watched_ | std::views::values, &Watched::is_checking)) {
+    co_await WaitAtMost(host, one_ended_, end - host.Now());
+  }
+  gone_.clear();
+  for (const auto& [id, cache] : caches) {
+    const auto refusals = watched_[id].refusals | std::views::values;
+    if (refusals.empty()) continue;
+    const auto is_proof = [](const Error& one) { return one.kind() == ErrorKind::kInvalid; };
+    const Error worst = std::ranges::max(refusals, {}, is_proof);
+    gone_.push_back({.team = cache.team(),
+                     .dataset = cache.name(),
+                     .cause = worst.what(),
+                     .record = cache,
+                     .is_proved = is_proof(worst)});
+  }
+  co_return gone_.size();
+}
+
+}  // namespace eshuf
