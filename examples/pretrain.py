@@ -17,7 +17,7 @@ from torch.nn.parallel import DistributedDataParallel
 from train import process_group, save
 
 import eshuf
-from eshuf.sequences import TokenBatch
+from eshuf.read.sequences import TokenBatch
 from eshuf.torch import EpochDataset, EpochLoader
 
 VOCABULARY = 257

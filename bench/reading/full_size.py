@@ -19,8 +19,8 @@ from bench.common import report
 from bench.reading import rig as rigs
 from bench.reading.rig import Rig
 
-from eshuf import cluster_epoch, connections, relays, stretches  # isort: skip
-from eshuf.runs import Runs  # isort: skip
+from eshuf.read import cluster_epoch, connections, relays, stretches  # isort: skip
+from eshuf.read.runs import Runs  # isort: skip
 
 Listing: TypeAlias = dict[str, Any]
 

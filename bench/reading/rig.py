@@ -32,8 +32,8 @@ from bench.reading import tls
 sys.path.append(str(workload.ROOT / "python"))
 
 import eshuf
-import eshuf.api
-import eshuf.cluster_epoch
+import eshuf.net.api
+import eshuf.read.cluster_epoch
 
 T = TypeVar("T")
 
@@ -160,7 +160,7 @@ def with_epoch(args: argparse.Namespace, up: dict[str, Any], scratch: Path) -> R
 
 def watch_requests(note: Callable[[tuple[Any, ...], bytes], None]) -> None:
     """Tells of the arguments and the answer of each request that this process's package makes."""
-    modules: list[Any] = [eshuf.api, eshuf.cluster_epoch]
+    modules: list[Any] = [eshuf.net.api, eshuf.read.cluster_epoch]
     request = modules[0].request
 
     def watched(*arguments: object) -> object:

@@ -10,7 +10,7 @@ import pytest
 from epochs import commit, make_records
 
 import eshuf
-from eshuf.api import Api
+from eshuf.net.api import Api
 from harness import assert_output, wait_until, write_records
 
 

@@ -17,7 +17,7 @@ from harness import ROOT, Eshuf
 pytest.importorskip("botocore")
 
 READ_IN_PYTHON = (
-    "from eshuf.stores import S3Store; S3Store('data', 'out/', 5).read('manifest.json')"
+    "from eshuf.read.stores import S3Store; S3Store('data', 'out/', 5).read('manifest.json')"
 )
 
 

@@ -12,8 +12,8 @@ import torch.distributed as dist
 from torch.utils.data import ChainDataset, DataLoader, IterableDataset
 
 import eshuf
-from eshuf import agreement
 from eshuf.torch import EpochDataset, EpochLoader
+from eshuf.train import agreement
 
 READERS = {
     "EpochLoader": EpochLoader,

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from eshuf.lightning_checkpoint import place_without_callback, start_of_resume
+from eshuf.train.lightning_checkpoint import place_without_callback, start_of_resume
 
 # What 0.3.0 saved in each hook of two runs on epochs of 100 records, after the number of records
 # that the weights showed. One accumulated gradients and was stopped, and one optimized by hand.

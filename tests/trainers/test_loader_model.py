@@ -15,8 +15,8 @@ from plain_epochs import plain_batches, shuffled_folder
 import made_up
 import reference
 from eshuf import UnavailableError, open_folder
-from eshuf.folder_epoch import FolderEpoch
-from eshuf.place import Place
+from eshuf.read.folder_epoch import FolderEpoch
+from eshuf.train.place import Place
 
 pytest.importorskip("torchdata")
 

@@ -12,7 +12,7 @@ from plain_epochs import client_of, shuffled_folder
 import made_up
 import reference
 from eshuf import UnavailableError, open_folder
-from eshuf.lookup import Lookup
+from eshuf.read.lookup import Lookup
 from harness import write_records
 
 COUNT = 200_000

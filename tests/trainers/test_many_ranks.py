@@ -18,8 +18,8 @@ import made_up
 import reference
 from bench.common.etcd import etcd_requests
 from eshuf import Batches, Client, RefusedError, UnavailableError, api
-from eshuf.runs import Runs
-from eshuf.stretches import next_window, stretches_in
+from eshuf.read.runs import Runs
+from eshuf.read.stretches import next_window, stretches_in
 from harness import PATIENCE_S, wait_until, write_records
 
 

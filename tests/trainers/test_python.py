@@ -35,7 +35,7 @@ from eshuf import (
     stores,
     stretches,
 )
-from eshuf import cluster_epoch as cluster_reader
+from eshuf.read import cluster_epoch as cluster_reader
 from harness import PATIENCE_S, ROOT, Team, new_name, wait_until, write_records
 
 

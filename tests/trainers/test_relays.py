@@ -10,8 +10,8 @@ from plain_epochs import client_of
 
 import made_up
 from eshuf import Batches, cluster_epoch
-from eshuf.relays import is_worth_a_relay, relay_option, relayed_in
-from eshuf.runs import Runs
+from eshuf.read.relays import is_worth_a_relay, relay_option, relayed_in
+from eshuf.read.runs import Runs
 from harness import wait_until
 
 

@@ -6,8 +6,8 @@ import itertools
 import pytest
 from training import StatefulDataLoader, accelerate, loader_of, numbers, torch
 
-from eshuf.place import places_in
 from eshuf.torch import Bookmark
+from eshuf.train.place import places_in
 
 pytestmark = [pytest.mark.filterwarnings("ignore"), pytest.mark.usefixtures("failed_loaders")]
 

@@ -1,0 +1,1 @@
+"""Submits jobs to a cluster, and opens their epochs."""

@@ -1,0 +1,248 @@
+"""The requests of a run in which each epoch has a mixture of its own."""
+
+import contextlib
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from decimal import Decimal
+from typing import Any, NamedTuple, TypeAlias, TypedDict
+
+from eshuf.arguments import dataset_names
+from eshuf.client.series import Omitted, Series
+from eshuf.client.submitting import as_json, hash_of, union
+from eshuf.errors import NotFoundError, RefusedError
+from eshuf.match import (
+    Fields,
+    Match,
+    agreed,
+    digests_in,
+    is_pattern,
+    partly_taken,
+    request_key,
+    require_own,
+    require_same_records,
+)
+from eshuf.net.api import Api
+
+_FORESEEN_MAX = 10_000  # Epochs, for a function that has no last one.
+
+
+class Mixture(TypedDict, total=False):
+    """What one epoch takes. These replace the arguments of `Client.epochs` of the same names."""
+
+    datasets: str | Sequence[str]
+    repeat: Sequence[float | str]
+    weights: Sequence[float | str]
+    size: int | str
+    records: int
+    max_repeat: float | str
+
+
+Mixtures: TypeAlias = Callable[[int], Mixture] | Sequence[Mixture] | Mapping[int, Mixture]
+
+
+class _Plan(NamedTuple):
+    """Of one epoch. Its `match` and `ends` cover those before it too."""
+
+    fields: Fields  # Without exclusions.
+    preview: Fields
+    match: Match
+    ends: dict[str, Decimal]  # By the datasets' digests.
+
+
+class PhasedSeries(Series):
+    """An epoch's request depends on no job, so all ranks and any resumed run agree."""
+
+    _changes_mixture = True
+
+    def __init__(
+        self,
+        api: Api,
+        post: Callable[[Fields], Fields],
+        fields: Fields,
+        match: Match | None,
+        mixtures: Mixtures,
+    ) -> None:
+        self._mixtures = mixtures
+        self._phases: list[Fields] = []  # For the epochs from 0 on. So is the next.
+        self._plans: list[_Plan] = []
+        self._given: dict[str, list[str]] = {}  # By pattern. So is the next.
+        self._found: dict[str, list[str]] = {}
+        self._awaited: set[str] = set()  # Excluded names that a later epoch has.
+        self._must_have_matched = match is not None
+        super().__init__(api, post, fields, match)
+
+    def __getstate__(self) -> Fields:
+        """A loader's worker submits only epochs that are planned, and cannot pickle a lambda."""
+        return self.__dict__ | {"_mixtures": self._phases.__getitem__}
+
+    @property
+    def _key(self) -> str:
+        return request_key(self._request | {"mixture": True})
+
+    def _fits(self, match: Match) -> bool:
+        return bool(match["request"] == self._key)
+
+    def _begin(self, match: Match | None) -> None:
+        self._fields = self._request
+        if match:
+            self.pin(match)
+
+    def _check_continued(self) -> None:
+        """The mixtures say what it goes on in, so `_plan_next` checks that."""
+
+    def pin(self, match: Match) -> None:
+        require_own(match, {"request": self._key})
+        self._given, self._plans = match["patterns"], []
+        self._recall(match)
+
+    def _matched(self, number: int) -> tuple[Match, bool]:
+        match = self._plan_of(number).match
+        if self._holds_out_by_place():
+            for name in self._foreseen_names():
+                self._note(name)
+        return match, not match["patterns"].keys() <= self._given.keys()
+
+    def _note(self, name: str) -> None:
+        """The run must not take other records under this name than it has now, if it has any."""
+        if name not in self._digests:
+            with contextlib.suppress(NotFoundError):
+                found = digests_in(self._post(self._preview_as_matched(name)))
+                self._digests = found | self._digests
+
+    def _foreseen_names(self) -> set[str]:
+        """A function is not asked ahead, since its answer may depend on how the run goes."""
+        known: Iterable[Mapping[str, Any]] = self._phases
+        if not callable(given := self._mixtures):
+            known = given.values() if isinstance(given, Mapping) else given
+        named = (x["datasets"] for x in known if isinstance(x, Mapping) and "datasets" in x)
+        return set(self.names).union(*map(dataset_names, named))
+
+    def _preview(self, number: int) -> Fields:
+        return self._plan_of(number).preview
+
+    def _omitted(self, number: int) -> Omitted:
+        lists = self._excluded_by_digest(self._plan_of(number))
+        return {digest: hash_of(numbers) for digest, numbers in lists.items() if numbers}
+
+    def _fields_for(self, number: int) -> Fields:
+        plan = self._plan_of(number)
+        return plan.fields | {"exclude": self._excluded_from(plan)}
+
+    def _plan_of(self, number: int) -> _Plan:
+        while len(self._plans) <= max(number, 0):
+            self._plans.append(self._plan_next(is_past=len(self._plans) < number))
+        self._must_have_matched = False
+        return self._plans[max(number, 0)]
+
+    def _plan_next(self, *, is_past: bool) -> _Plan:
+        last = (
+            self._plans[-1] if self._plans else _Plan({}, {}, {"patterns": {}, "digests": {}}, {})
+        )
+        fields = self._fields | self._phase(len(self._plans))
+        patterns = list(filter(is_pattern, fields["datasets"]))
+        if is_past and self._must_have_matched and not self._given.keys() >= set(patterns):
+            raise ValueError(
+                f"the match does not say what the patterns of epoch {len(self._plans)} stood for. "
+                "Give that of the last epoch that the run has read"
+            )
+        if matches := {pattern: self._names_for(pattern) for pattern in patterns}:
+            fields["matches"] = matches
+        preview = self._post_checked(fields | {"dry_run": True})
+        if is_past:  # An earlier stage may have read it, and later epochs go on after that.
+            require_same_records(self._noted, preview)
+        parts = partly_taken(preview)
+        self._require_unchanged((name for name in parts if parts[name] not in last.ends), preview)
+        ends, fields["consumed"] = dict(last.ends), []
+        for digest, source in zip(preview["dataset_digests"], preview["sources"], strict=True):
+            start = last.ends.get(digest, Decimal(0))
+            fields["consumed"].append(f"{start:f}")
+            source["start"] = float(start)
+            ends[digest] = max(start + Decimal(str(source["repeat"])), ends.get(digest, start))
+        partly_used = {*last.match.get("partly_used", ()), *parts.values()}
+        match = {
+            "request": self._key,
+            "patterns": last.match["patterns"] | matches,
+            "digests": last.match["digests"] | digests_in(preview),
+            "partly_used": sorted(partly_used),
+        }
+        return _Plan(fields, preview, match, ends)
+
+    def _phase(self, number: int) -> Fields:
+        if number == len(self._phases):
+            try:
+                mixture = self._mixture_of(number)
+            except LookupError as error:
+                raise ValueError(
+                    f"`mixture` has none for epoch {number}. It needs one for each epoch from 0 "
+                    "on, also in a resumed run"
+                ) from error
+            self._phases.append(_checked(mixture))
+        return self._phases[number]
+
+    def _names_for(self, pattern: str) -> list[str]:
+        if pattern in self._given:
+            return list(self._given[pattern])
+        if pattern not in self._found:
+            names = self._post(_preview_of(pattern))["datasets"]
+            self._found[pattern] = agreed(f"{self._key}/{pattern}", names)
+        return self._found[pattern]
+
+    def _excluded_from(self, plan: _Plan) -> dict[str, list[int]]:
+        """Exclusions go by the records, however an epoch names their dataset."""
+        lists, digests = self._excluded_by_digest(plan), digests_in(plan.preview).items()
+        return {name: lists[digest] for name, digest in digests if digest in lists}
+
+    def _excluded_by_digest(self, plan: _Plan) -> dict[str, list[int]]:
+        by_digest: dict[str | None, list[list[int]]] = {}
+        for name, numbers in self._excluded.items():
+            if not is_pattern(name):
+                self._note(name)
+            digest = self._digests.get(name)
+            if digest not in plan.match["digests"].values() and not self._may_come(name):
+                raise RefusedError(
+                    f"records of {name[:200]!r} are to be excluded, but that is none of the run's "
+                    "datasets"
+                )
+            by_digest.setdefault(digest, []).append(numbers)
+        return {digest: union(*lists) for digest, lists in by_digest.items() if digest}
+
+    def _may_come(self, name: str) -> bool:
+        """Whether `datasets` or any epoch has this dataset's records, or else its very name."""
+        if name not in self._awaited and any(self._has(each, name) for each in self._all_names()):
+            self._awaited.add(name)
+        return name in self._awaited
+
+    def _has(self, named: str, name: str) -> bool:
+        if name not in self._digests:
+            return named == name and not is_pattern(name)
+        with contextlib.suppress(NotFoundError):
+            preview = self._post(self._preview_as_matched(named))
+            return self._digests[name] in preview["dataset_digests"]
+        return False
+
+    def _preview_as_matched(self, name: str) -> Fields:
+        return _preview_of(name) | {"matches": self._found | self._given}
+
+    def _all_names(self) -> Iterator[str]:
+        yield from (seen := set(self.names))
+        for number in range(_FORESEEN_MAX):
+            try:
+                names = set(_checked(self._mixture_of(number)).get("datasets", ()))
+            except LookupError:
+                return
+            yield from names - seen
+            seen |= names
+
+    def _mixture_of(self, number: int) -> Mixture:
+        return self._mixtures(number) if callable(self._mixtures) else self._mixtures[number]
+
+
+def _preview_of(name: str) -> Fields:
+    return {"datasets": [name], "seed": "any", "dry_run": True}
+
+
+def _checked(mixture: Mixture) -> Fields:
+    if not isinstance(mixture, Mapping):
+        raise ValueError(f"each entry of `mixture` must be a dict, not {mixture!r:.100}")
+    if unknown := mixture.keys() - Mixture.__optional_keys__:
+        raise ValueError(f"`mixture` cannot set {', '.join(sorted(unknown))}")
+    return as_json(mixture)

@@ -1,0 +1,1 @@
+"""Speaks HTTP to coordinators and workers."""

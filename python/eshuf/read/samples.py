@@ -1,0 +1,87 @@
+"""What `Batches` divides among ranks: an epoch, or another way to look at one."""
+
+from abc import abstractmethod
+from collections.abc import Iterator, Sequence
+from typing import Any, Protocol, TypeAlias
+
+from eshuf.match import Match
+from eshuf.read.runs import Runs
+from eshuf.train.passes import Passes
+from eshuf.train.place import Place
+
+# A list of `bytes`, but for Parquet a `pyarrow.Table`, and for sequences a `TokenBatch`.
+Batch: TypeAlias = Any
+
+
+class Samples(Protocol):
+    """`Epoch` describes these members."""
+
+    @property
+    def number(self) -> int: ...
+    @property
+    def digest(self) -> str: ...
+    @property
+    def order(self) -> str: ...
+    @property
+    def match(self) -> Match | None: ...
+    @property
+    def is_own_match(self) -> bool: ...
+    @property
+    def is_in_series(self) -> bool: ...
+    @property
+    def passes(self) -> Passes: ...
+    def take_match_of(self, place: Place) -> None: ...
+    def describe(self) -> str: ...
+    def __len__(self) -> int: ...
+    def read_batches(self, runs: Runs, size: int) -> Iterator[Batch]: ...
+    def join(self, batches: Sequence[Batch]) -> Batch: ...
+
+
+class Derived(Samples):
+    """Samples that are made from others. They follow those to the epoch of a saved match."""
+
+    def __init__(self, base: Samples) -> None:
+        self._base = base
+
+    @property
+    def number(self) -> int:
+        return self._base.number
+
+    @property
+    def digest(self) -> str:
+        return self._base.digest
+
+    @property
+    def order(self) -> str:
+        return self._base.order
+
+    @property
+    def match(self) -> Match | None:
+        return self._base.match
+
+    @property
+    def is_own_match(self) -> bool:
+        return self._base.is_own_match
+
+    @property
+    def is_in_series(self) -> bool:
+        return self._base.is_in_series
+
+    @property
+    def passes(self) -> Passes:
+        return self._base.passes
+
+    def take_match_of(self, place: Place) -> None:
+        self._base.take_match_of(place)
+
+    def describe(self) -> str:
+        return self._base.describe()
+
+    def __len__(self) -> int:
+        return len(self._base)
+
+    @abstractmethod
+    def read_batches(self, runs: Runs, size: int) -> Iterator[Batch]: ...
+
+    @abstractmethod
+    def join(self, batches: Sequence[Batch]) -> Batch: ...

@@ -1,0 +1,176 @@
+"""Reads files and ranges of them from a folder on a disk or in a bucket."""
+
+import contextlib
+import email.utils
+import functools
+import os
+import re
+import time
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, BinaryIO, ClassVar, Protocol
+
+from eshuf.errors import RefusedError
+from eshuf.net.api import Patience
+
+_PASSING_CODES = re.compile("RequestTimeout|Throttl|TooManyRequests|SlowDown|RequestLimitExceeded")
+_KEY_CODES = re.compile("SignatureDoesNotMatch|InvalidAccessKeyId|InvalidToken")
+_ROTATION_STEP_SECONDS = 30  # Three values change in two steps, one for each try of `read`.
+
+
+class Store(Protocol):
+    # Bytes that are cheaper to read and drop than another request is.
+    gap_bytes: ClassVar[int]
+
+    def read(self, name: str, begin: int = 0, end: int | None = None) -> bytes:
+        """Those bytes of the file, or fewer if it ends before. Any thread may call."""
+
+    def read_each(self, name: str, ranges: Iterable[tuple[int, int]]) -> Iterator[bytes]:
+        """As `read`, for each begin and end."""
+
+
+def read_across_gaps(
+    read: Callable[[int, int], bytes], ranges: Iterable[tuple[int, int]], gap_bytes: int
+) -> Iterator[bytes]:
+    """The bytes of each range. They ascend, and neighbours share a read."""
+    groups: list[list[tuple[int, int]]] = []
+    for begin, end in ranges:
+        if not groups or begin - groups[-1][-1][1] > gap_bytes:
+            groups.append([])
+        groups[-1].append((begin, end))
+    for group in groups:
+        whole = read(first := group[0][0], group[-1][1])
+        yield from (whole[begin - first : end - first] for begin, end in group)
+
+
+@dataclass(frozen=True)
+class DiskStore:
+    folder: Path
+    gap_bytes: ClassVar[int] = 0
+
+    def read(self, name: str, begin: int = 0, end: int | None = None) -> bytes:
+        with self._open(name) as file:
+            file.seek(begin)
+            return file.read(-1 if end is None else end - begin)
+
+    def read_each(self, name: str, ranges: Iterable[tuple[int, int]]) -> Iterator[bytes]:
+        with self._open(name) as file:
+            for begin, end in ranges:
+                content = os.pread(file.fileno(), end - begin, begin)
+                yield content if len(content) == end - begin else self.read(name, begin, end)
+
+    def _open(self, name: str) -> BinaryIO:
+        try:
+            return (self.folder / name).open("rb")
+        except (FileNotFoundError, NotADirectoryError) as error:
+            raise RefusedError(f"{self.folder} has no {name}") from error
+
+
+@dataclass(eq=False)
+class S3Store:
+    bucket: str
+    prefix: str  # Empty, or ends in a slash.
+    patience_seconds: float
+    has_read: bool = False  # So keys that do not fit may be in the middle of a rotation.
+    clock_lag_minutes: int = 0  # How far this machine is behind the store.
+    gap_bytes: ClassVar[int] = 512 << 10
+
+    def read(self, name: str, begin: int = 0, end: int | None = None) -> bytes:
+        with contextlib.suppress(RefusedError):
+            return self._read(name, begin, end)
+        _s3_client.cache_clear()  # A client keeps its first keys, which may have been renewed.
+        return self._read(name, begin, end)
+
+    def read_each(self, name: str, ranges: Iterable[tuple[int, int]]) -> Iterator[bytes]:
+        return read_across_gaps(functools.partial(self.read, name), ranges, self.gap_bytes)
+
+    def _read(self, name: str, begin: int, end: int | None) -> bytes:
+        import urllib3
+        from botocore import exceptions
+
+        request = {"Bucket": self.bucket, "Key": self.prefix + name}
+        if end is not None:
+            request["Range"] = f"bytes={begin}-{end - 1}"
+        place = f"s3://{self.bucket}/{self.prefix}{name}"
+        patience, rotated_by = Patience(self.patience_seconds), None
+        for _ in patience.attempts():
+            try:
+                client = _s3_client(os.getpid(), self.clock_lag_minutes)
+                content = bytes(client.get_object(**request)["Body"].read())
+            except (
+                exceptions.HTTPClientError,
+                exceptions.IncompleteReadError,
+                exceptions.ConnectionError,
+                exceptions.FlexibleChecksumError,
+                urllib3.exceptions.HTTPError,  # botocore lets some through while a body is read.
+            ) as error:
+                failure: Exception = error
+            except exceptions.ClientError as error:
+                status = error.response["ResponseMetadata"]["HTTPStatusCode"]
+                code, failure = error.response["Error"].get("Code") or "", error
+                if code == "RequestTimeTooSkewed":  # For the second try of `read`.
+                    self._take_time_from(error.response["ResponseMetadata"]["HTTPHeaders"])
+                if self.has_read and _KEY_CODES.search(code):
+                    rotated_by = rotated_by or time.monotonic() + _ROTATION_STEP_SECONDS
+                    _s3_client.cache_clear()
+                    if time.monotonic() < rotated_by:
+                        continue
+                if status < 500 and status not in (408, 429) and not _PASSING_CODES.search(code):
+                    raise RefusedError(f"{place}: {error}") from error
+            else:
+                self.has_read = True
+                return content
+        raise patience.give_up(f"{place}: {failure}") from failure
+
+    def _take_time_from(self, headers: dict[str, str]) -> None:
+        if told := email.utils.parsedate_tz(headers.get("date")):
+            self.clock_lag_minutes = round((email.utils.mktime_tz(told) - time.time()) / 60)
+
+
+def _sign_later(client: Any, minutes: int) -> None:  # noqa: ANN401
+    """botocore has no setting for this. Its own signer keeps the time in the request's context."""
+    from botocore import auth
+
+    class Context(dict[str, object]):
+        def __setitem__(self, name: str, value: object) -> None:
+            if name == "timestamp":
+                value = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime(time.time() + 60 * minutes))
+            super().__setitem__(name, value)
+
+    def replace_context(request: Any, **_: object) -> None:  # noqa: ANN401
+        request.context = Context(request.context)
+
+    def avoid_awscrt(context: dict[str, object], **_: object) -> str | None:
+        return "eshuf-s3v4" if context.get("auth_type") == "v4" else None
+
+    auth.AUTH_TYPE_MAPS["eshuf-s3v4"] = auth.S3SigV4Auth
+    client.meta.events.register("choose-signer.s3.GetObject", avoid_awscrt)
+    client.meta.events.register("before-sign", replace_context)
+
+
+@functools.cache
+def _s3_client(_process: int, clock_lag_minutes: int) -> Any:  # noqa: ANN401
+    """One for each process, since a fork must not share its parent's connections."""
+    import botocore.config
+    import botocore.session
+
+    session = botocore.session.Session()
+    config = botocore.config.Config(max_pool_connections=32, retries={"total_max_attempts": 1})
+    if session.get_credentials() is None:
+        config = config.merge(botocore.config.Config(signature_version=botocore.UNSIGNED))
+    # botocore knows only AWS_DEFAULT_REGION. The program, like the AWS CLI, prefers this one.
+    make = functools.partial(session.create_client, "s3", os.environ.get("AWS_REGION") or None)
+    client = make(config=config)
+    amazons = config.merge(botocore.config.Config(ignore_configured_endpoint_urls=True))
+    if (
+        "endpoint_url" in (client.meta.config.s3 or {})
+        and client.meta.endpoint_url == make(config=amazons).meta.endpoint_url
+    ):
+        raise RefusedError(
+            "the AWS profile has its endpoint_url under `s3 =`, where AWS's tools ignore it; "
+            "move it up into the profile itself"
+        )
+    if clock_lag_minutes:
+        _sign_later(client, clock_lag_minutes)
+    return client

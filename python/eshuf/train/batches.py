@@ -1,0 +1,170 @@
+"""One rank's batches of an epoch. They depend on nothing but positions, so any can come first."""
+
+from collections.abc import Iterator, Mapping
+from dataclasses import replace
+from typing import Any, Literal, TypedDict, get_args
+
+from eshuf.read.never_short import NeverShort
+from eshuf.read.runs import Runs
+from eshuf.read.samples import Batch, Samples
+from eshuf.train.agreement import note_opened
+from eshuf.train.comparison import Comparison
+from eshuf.train.place import Place, State
+from eshuf.world import Rank, lacks_store, members_of, place_in_environment, place_in_process_group
+
+Tail = Literal["drop", "pad", "short"]
+
+
+class Division(TypedDict, total=False):
+    """The arguments of `Batches` that say whose slices it gives."""
+
+    rank: int | None
+    ranks: int | None
+    group: Any
+
+
+class Batches:
+    """Cuts the epoch into global batches, and each of those into a slice for each rank.
+
+    Every rank gets the same number of batches. `tail` rules the records after the last full
+    global batch: "drop" leaves them out, "pad" fills up with the epoch's first records, and
+    "short" shares them out as they are, which may leave a rank an empty batch.
+
+    `rank` and `ranks` default to those of torch.distributed when reading begins, or else to RANK
+    and WORLD_SIZE. A process that is one of several and has neither is refused. `group` is a
+    process group to take them from instead. Under torch.distributed, ranks whose slices do not fit
+    together get a ValueError.
+    """
+
+    def __init__(
+        self,
+        epoch: Samples,
+        global_batch_size: int,
+        *,
+        tail: Tail,
+        rank: int | None = None,
+        ranks: int | None = None,
+        group: Any = None,  # noqa: ANN401
+    ) -> None:
+        if tail not in get_args(Tail):
+            raise ValueError(f"tail is {tail!r}, and must be one of {get_args(Tail)}")
+        if (rank is None) != (ranks is None):
+            raise ValueError("give both rank and ranks, or neither")
+        if group is not None:
+            if rank is not None:
+                raise ValueError("give a group or rank and ranks, not both")
+            rank, ranks = group.rank(), group.size()
+        self.members = None if group is None else members_of(group)
+        self.epoch, self.global_batch_size, self.tail = epoch, global_batch_size, tail
+        self._given = None if rank is None or ranks is None else Rank(rank, ranks)
+        self._inherited: Rank | None = None
+        self._checked(self._given or Rank(0, 1))
+        note_opened(epoch.order)  # That may take a request, which `state` must not wait for.
+
+    def __getstate__(self) -> dict[str, Any]:
+        """A spawned loader worker is in no process group, so it is told its parent's place."""
+        return self.__dict__ | {"_inherited": place_in_process_group() or self._inherited}
+
+    def rank(self) -> Rank:
+        in_group = place_in_process_group() or self._inherited
+        place = self._checked(self._given or in_group or place_in_environment())
+        if place.ranks > 1 and not in_group and self.epoch.is_own_match:
+            raise ValueError(
+                "a pattern may match other datasets for each rank, and without a process group "
+                "they cannot compare: initialize torch.distributed before the loop, or give all "
+                "ranks one list of names, or one `match`"
+            )
+        if place.ranks > 1 and (self.members or not self._given) and lacks_store():
+            raise ValueError(
+                "MPI's process group has no store, so its ranks cannot compare what they read: use "
+                "gloo or NCCL, or give rank and ranks, and the same epoch and state, to each"
+            )
+        return place
+
+    def _checked(self, place: Rank) -> Rank:
+        if not 0 <= place.rank < place.ranks:
+            raise ValueError(f"there is no rank {place.rank} among {place.ranks}")
+        if self.global_batch_size < place.ranks:
+            raise ValueError(
+                f"a global batch of {self.global_batch_size} is too small for {place.ranks} ranks"
+            )
+        return place
+
+    def count(self, consumed: int = 0) -> int:
+        """The batches that are left after so many records."""
+        full, rest = divmod(max(0, len(self.epoch) - consumed), self.global_batch_size)
+        return full + (rest > 0 and self.tail != "drop")
+
+    def named(self, place: Place) -> Place:
+        """The same place in this epoch."""
+        own = self.epoch
+        return replace(
+            place, manifest=own.digest, order=own.order, epoch=own.number, match=own.match
+        )
+
+    def state(self, consumed: int) -> State:
+        return self.named(Place(consumed=min(consumed, len(self.epoch)))).saved()
+
+    def consumed_in(self, state: Mapping[str, Any]) -> int:
+        """Raises ValueError unless the state is of this epoch."""
+        self.check(place := Place.read(state))
+        return place.consumed
+
+    def has(self, place: Place) -> bool:
+        return place.manifest == self.epoch.digest or place.order == self.epoch.order
+
+    def check(self, place: Place) -> None:
+        if not self.has(place):
+            rematched = self.epoch.match and place.match not in (None, self.epoch.match)
+            advice = ". If a pattern has matched anew, give `epochs` the `match`"
+            raise ValueError(
+                f"the state is of the manifest {place.manifest}, not of this epoch's, "
+                f"{self.epoch.digest}: the data, seed, epoch or sequences differ"
+                + (advice if rematched else "")
+            )
+        if not 0 <= place.consumed <= len(self.epoch):
+            raise ValueError(f"{place.consumed} is no position in {len(self.epoch)} records")
+
+    def read(self, consumed: int = 0, every: int = 1) -> Iterator[Batch]:
+        """This rank's slice of the global batch at `consumed`, and of every `every`-th after it."""
+        return NeverShort(
+            self.compared(consumed) if every == 1 else self.read_alone(consumed, every)
+        )
+
+    def compared(self, start: int) -> Iterator[Batch]:
+        comparison = Comparison(self, start)
+        comparison.before_batch(0)
+        try:
+            for number, batch in enumerate(self.read_alone(start), 1):
+                yield batch
+                comparison.before_batch(number)
+        except Exception:
+            comparison.after_failure()
+            raise
+
+    def read_alone(self, consumed: int, every: int = 1) -> Iterator[Batch]:
+        """As `read`, without comparing with the other ranks."""
+        size, total = self.global_batch_size, len(self.epoch)
+        starts = range(consumed, total - size + 1, size * every)
+        first, end = self._slice_of(size)
+        if starts:
+            runs = Runs(consumed, starts[-1] + size, consumed + first, end - first, starts.step)
+            yield from self.epoch.read_batches(runs, end - first)
+        tail_start = consumed + len(starts) * starts.step
+        if tail_start < total and self.tail != "drop":
+            yield self._read_tail(tail_start)
+
+    def _slice_of(self, size: int) -> tuple[int, int]:
+        rank, ranks = self.rank()
+        return size * rank // ranks, size * (rank + 1) // ranks
+
+    def _read_tail(self, start: int) -> Batch:
+        total = len(self.epoch)
+        first, end = self._slice_of(self.global_batch_size if self.tail == "pad" else total - start)
+        parts: list[Batch] = []
+        while first < end:
+            begin = (start + first) % total
+            count = min(total - begin, end - first)
+            parts += self.epoch.read_batches(Runs(begin, begin + count), count)
+            first += count
+        return self.epoch.join(parts)
