@@ -19,7 +19,8 @@ from bench.common import report
 from bench.reading import rig as rigs
 from bench.reading.rig import Rig
 
-from eshuf.read import cluster_epoch, connections, relays, stretches  # isort: skip
+from eshuf.net import connections  # isort: skip
+from eshuf.read import cluster_epoch, relays, stretches  # isort: skip
 from eshuf.read.runs import Runs  # isort: skip
 
 Listing: TypeAlias = dict[str, Any]

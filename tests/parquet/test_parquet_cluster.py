@@ -22,7 +22,8 @@ from tables import (
     write,
 )
 
-from eshuf import Batches, Client, CorruptError, RefusedError, open_folder, parquet_cluster
+from eshuf import Batches, Client, CorruptError, RefusedError, open_folder
+from eshuf.read import parquet_cluster
 from harness import BINARY, flip_a_bit
 
 pytestmark = needs_arrow

@@ -6,7 +6,8 @@ import pyarrow as pa
 import pytest
 from tables import needs_arrow, of_every_type, read, shards_in, write
 
-from eshuf import Batches, open_folder, parquet_folder
+from eshuf import Batches, open_folder
+from eshuf.read import parquet_folder
 
 pytestmark = needs_arrow
 

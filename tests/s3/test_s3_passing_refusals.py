@@ -8,7 +8,8 @@ from s3_objects import is_put, lines
 from s3_server import ACCESS_KEY, KEYS, SECRET_KEY
 
 import reference
-from eshuf import open_folder, stores
+from eshuf import open_folder
+from eshuf.read import stores
 from harness import Eshuf, assert_output, write_records
 
 RECORDS = lines(200)

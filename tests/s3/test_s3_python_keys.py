@@ -6,7 +6,8 @@ import uuid
 import pytest
 from s3_server import ACCESS_KEY, SECRET_KEY, Bucket, Proxy, is_setting
 
-from eshuf import open_folder, stores
+from eshuf import open_folder
+from eshuf.read import stores
 from harness import Eshuf
 
 

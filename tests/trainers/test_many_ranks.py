@@ -17,7 +17,8 @@ from plain_epochs import client_of
 import made_up
 import reference
 from bench.common.etcd import etcd_requests
-from eshuf import Batches, Client, RefusedError, UnavailableError, api
+from eshuf import Batches, Client, RefusedError, UnavailableError
+from eshuf.net import api
 from eshuf.read.runs import Runs
 from eshuf.read.stretches import next_window, stretches_in
 from harness import PATIENCE_S, wait_until, write_records

@@ -9,7 +9,8 @@ from epochs import commit, fetch
 from plain_epochs import client_of
 
 import made_up
-from eshuf import Batches, cluster_epoch
+from eshuf import Batches
+from eshuf.read import cluster_epoch
 from eshuf.read.relays import is_worth_a_relay, relay_option, relayed_in
 from eshuf.read.runs import Runs
 from harness import wait_until
