@@ -34,7 +34,7 @@ class Exports:
                 ):
                     self._export(job, shards, damaged=True)
                 self.patience.until_answered(partial(session.remove, job))
-                for file in ["manifest.json", *map(shard_name, range(shards))]:
+                for file in ["_manifest.json", *map(shard_name, range(shards))]:
                     self.storage.write(f"{job}/{file}", None)
         self.patience.until_answered(partial(session.remove_dataset, name))
 
@@ -50,7 +50,7 @@ class Exports:
         if damaged and asked.got.get("export") != "done":
             return asked
         record = partial(self.session.record, begin=now(), job=job, via="export")
-        manifest = self.storage.read(f"{job}/manifest.json")
+        manifest = self.storage.read(f"{job}/_manifest.json")
         if manifest is not None or asked.got.get("export") == "done":
             text = (manifest or b"").decode(errors="replace")
             record("manifest", answer=Answer(200, whole=True), got={"text": text})

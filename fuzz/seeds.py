@@ -60,7 +60,7 @@ CLUSTER = [
 KEYS = [
     ["a.txt", "a.txt.bak", "a (1).txt", "backup/a.txt"],
     ["train-00000-of-00002.jsonl", "train-00001-of-00003-0123456789abcdef.jsonl", "test.jsonl"],
-    ["documents/a.jsonl", "attributes/a.jsonl", "_SUCCESS", "manifest.json", "b.jsonl.part"],
+    ["documents/a.jsonl", "attributes/a.jsonl", "_SUCCESS", "_manifest.json", "b.jsonl.part"],
     ["day=1/part-00000.json", "day=2/part-00001.json", "a+b%21.json"],
     ["xaa", "xab", "xac"],
 ]
@@ -159,7 +159,7 @@ def output(eshuf: str, name: str, data: bytes, *flags: str) -> bytes:
         shards = sorted(
             out.glob("shard-*"), key=lambda path: (path.name[:11], path.suffix != ".idx")
         )
-        paths = [out / "manifest.json", out / "_index", *shards]
+        paths = [out / "_manifest.json", out / "_index", *shards]
         return b"\n--\n".join(path.read_bytes() for path in paths)
 
 

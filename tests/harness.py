@@ -82,7 +82,7 @@ def assert_output(folder, records, seed, epoch=0, shard_count=None, extension="t
     """Checks the manifest and every byte of the shards in `folder` against the reference."""
     shards = reference.shards(records, seed, epoch, shard_count)
     entries = reference.shard_entries(shards, extension)
-    manifest = json.loads((folder / "manifest.json").read_bytes())
+    manifest = json.loads((folder / "_manifest.json").read_bytes())
     heading = [manifest[field] for field in ("order", "seed", "epoch", "records")]
     assert heading == ["eshuf-order-1", str(seed), epoch, len(records)]
     assert [

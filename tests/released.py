@@ -66,7 +66,7 @@ def assert_whole_from_format_3(cluster, folder):
     mixture = {"repeats": [0.5], "consumed": [0.25], "holdout": 0.2, "holdout_by": "content"}
     assert cluster.run("cat", job) == b"".join(mix_reference.mix([DOCUMENTS], "stored", **mixture))
     assert cluster.shuffle("documents", *MIXTURE) == job
-    assert cluster.run("manifest", job) == (folder / "mixture/manifest.json").read_bytes()
+    assert cluster.run("manifest", job) == next(folder.glob("mixture/*manifest.json")).read_bytes()
     assert cluster.json("verify", folder / "mixture")["ok"]
     assert cluster.json("verify", job)["copies_bad"] == 0
     assert cluster.json("audit", job)["ok"]
@@ -120,7 +120,8 @@ def assert_whole_from_format_5(cluster, folder):
     assert cluster.json("verify", folder / "megatron")["ok"]
     cluster.run("get", names["megatron_job"], "-o", folder / "megatron again")
     for path in (folder / "megatron").iterdir():
-        assert (folder / "megatron again" / path.name).read_bytes() == path.read_bytes()
+        name = path.name if path.name != "manifest.json" else "_manifest.json"
+        assert (folder / "megatron again" / name).read_bytes() == path.read_bytes()
     for number, shard in enumerate(reference.shards(TOKENS, "stored", 0, 2)):
         index = (folder / f"megatron/shard-{number:05}.idx").read_bytes()
         lengths = struct.unpack_from(f"<{len(shard)}i", index, 34)

@@ -104,7 +104,7 @@ READERS: dict[str, Callable[[Cluster, str], int | Path]] = {
 
 def expected_crc(cluster: Cluster, inputs: list[object], seed: str, folder: Path) -> int:
     cluster.call("shuffle", *inputs, "-o", folder, "--seed", seed, "--shards", 1)
-    [shard] = json.loads((folder / "manifest.json").read_text())["shards"]
+    [shard] = json.loads((folder / "_manifest.json").read_text())["shards"]
     shutil.rmtree(folder)
     return int(shard["crc32"], 16)
 

@@ -43,7 +43,7 @@ def alone(cluster: Cluster, inputs: list[Path], flags: list[str], out: Path) -> 
     began = time.monotonic()
     cluster.call("shuffle", *inputs, *flags, "-o", out)
     seconds = time.monotonic() - began
-    manifest = (out / "manifest.json").read_bytes()
+    manifest = (out / "_manifest.json").read_bytes()
     shutil.rmtree(out)
     return seconds, manifest
 

@@ -98,7 +98,7 @@ def shuffle_both_ways(
     job = json.loads(status)["job"]
     cluster.call("wait", job, "--all-copies")
     one_machine_s, _ = timed(cluster, "shuffle", *alone, "-o", folder)
-    if cluster.call("manifest", job) != (folder / "manifest.json").read_bytes():
+    if cluster.call("manifest", job) != (folder / "_manifest.json").read_bytes():
         raise RuntimeError("the cluster and one machine give different epochs")
     return job, {"epoch_s": epoch_s, "one_machine_s": one_machine_s}
 

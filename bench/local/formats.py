@@ -107,7 +107,7 @@ def check(output: Path, form: Format, records: list[bytes], seed: str) -> None:
     cipher = Cipher(algorithms.AES(key), modes.CTR(bytes(16))).encryptor()
     halves = np.frombuffer(cipher.update(bytes(16 * len(records))), ">u8")
     shuffled = [records[n] for n in np.lexsort((halves[1::2], halves[::2])).tolist()]
-    shards = json.loads((output / "manifest.json").read_bytes())["shards"]
+    shards = json.loads((output / "_manifest.json").read_bytes())["shards"]
     for shard, expected in zip(shards, cut(shuffled, len(shards)), strict=True):
         if (output / shard["name"]).read_bytes() != form.file(expected):
             raise RuntimeError(f"{shard['name']} is wrong")

@@ -198,7 +198,7 @@ def test_new_keys_are_the_same_in_one_command_and_in_two_datasets(cluster, name,
         cluster.run("dataset", "add", name + week.name, week, REKEY)
     job = cluster.shuffle(f"{name}w?", "--seed", SEED)
     cluster.run("shuffle", *weeks, "-o", tmp_path / "out", "--seed", SEED, REKEY)
-    assert cluster.run("manifest", job) == (tmp_path / "out/manifest.json").read_bytes()
+    assert cluster.run("manifest", job) == (tmp_path / "out/_manifest.json").read_bytes()
 
 
 def test_sources_with_tars_of_one_name_get_no_other_keys_than_as_datasets(cluster, name, tmp_path):
@@ -210,7 +210,7 @@ def test_sources_with_tars_of_one_name_get_no_other_keys_than_as_datasets(cluste
     cluster.run("shuffle", tmp_path / "w?", *output)
     cluster.run("dataset", "add", name, *weeks, REKEY)
     together = cluster.shuffle(name, "--seed", SEED)
-    assert cluster.run("manifest", together) == (tmp_path / "out/manifest.json").read_bytes()
+    assert cluster.run("manifest", together) == (tmp_path / "out/_manifest.json").read_bytes()
     for week in weeks:
         cluster.run("dataset", "add", name + week.name, week, REKEY)
     mixtures = [cluster.shuffle(f"{name}w?", "--seed", SEED, f"--repeat={n}") for n in (1, 1.5)]
@@ -224,7 +224,7 @@ def test_single_tars_of_one_name_get_the_keys_of_one_dataset(cluster, name, tmp_
     cluster.run("dataset", "add", name, *tars, REKEY)
     job = cluster.shuffle(name, "--seed", SEED)
     cluster.run("shuffle", *tars, "-o", tmp_path / "out", "--seed", SEED, REKEY)
-    assert cluster.run("manifest", job) == (tmp_path / "out/manifest.json").read_bytes()
+    assert cluster.run("manifest", job) == (tmp_path / "out/_manifest.json").read_bytes()
 
 
 def test_new_keys_allow_no_holdout_by_content(cluster, name, tmp_path):

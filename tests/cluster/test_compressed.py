@@ -74,7 +74,7 @@ def test_every_reader_gets_the_records(cluster, mixed, tmp_path):
 
 def test_ranges_and_etags_count_decoded_bytes(cluster, mixed):
     draw = random.Random(1)
-    for entry in json.loads((mixed.local / "manifest.json").read_text())["shards"]:
+    for entry in json.loads((mixed.local / "_manifest.json").read_text())["shards"]:
         shard = (mixed.local / entry["name"]).read_bytes()
         for _ in range(15):
             begin = draw.randrange(len(shard))

@@ -19,10 +19,10 @@ def add_job(client, tmp_path, shards=1):
 def test_a_huge_file_named_like_the_manifest_is_not_read(start_cluster, tmp_path):
     cluster = start_cluster(workers=1, coordinators=1)
     job, out = add_job(cluster, tmp_path), tmp_path / "out"
-    os.truncate(write_records(out / "manifest.json", []), 2_000_000_000)
+    os.truncate(write_records(out / "_manifest.json", []), 2_000_000_000)
     assert "another manifest" in cluster.fail("export", job, out)
     assert cluster.coordinators[0].peak_rss_bytes() < 1_000_000_000
-    (out / "manifest.json").unlink()
+    (out / "_manifest.json").unlink()
     cluster.run("export", job, out)
     assert_output(out, RECORDS, 1, shard_count=1)
 

@@ -68,7 +68,7 @@ def test_every_way_out_gives_the_files_of_one_machine(cluster, job, paths, outpu
     cluster.run("export", job, tmp_path / "exported")
     expected = files_in(tmp_path / "alone")
     assert files_in(tmp_path / "got") == files_in(tmp_path / "exported") == expected
-    assert cluster.run("manifest", job) == expected["manifest.json"]
+    assert cluster.run("manifest", job) == expected["_manifest.json"]
     assert cluster.run("cat", job) == b"".join(output)
     cluster.run("verify", job)
 

@@ -62,7 +62,7 @@ def test_get_and_export_write_the_folder_that_shuffle_does(
     assert cluster.json("verify", got)["records"] == len(epoch.records)
     if not compress:
         assert_output(got, epoch.records, 7, shard_count=SHARDS)
-        assert cluster.run("manifest", epoch.job) == (got / "manifest.json").read_bytes()
+        assert cluster.run("manifest", epoch.job) == (got / "_manifest.json").read_bytes()
 
 
 def test_a_folder_in_use_is_never_overwritten(cluster, epoch, tmp_path):

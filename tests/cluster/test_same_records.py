@@ -89,7 +89,7 @@ def test_a_separator_may_be_named_for_only_some_tables(cluster, name, tmp_path, 
     cluster.run("shuffle", *paths, named, "-o", tmp_path / "out", "--seed=1")
     for datasets in name, f"{name}-?":
         manifest = cluster.run("manifest", cluster.shuffle(datasets, "--seed=1"))
-        assert manifest == (tmp_path / "out/manifest.json").read_bytes()
+        assert manifest == (tmp_path / "out/_manifest.json").read_bytes()
 
 
 def test_tables_that_were_cut_at_other_separators_are_not_mixed(cluster, name, tmp_path):

@@ -28,4 +28,4 @@ def test_one_machine_gives_the_same_names(cluster, name, tmp_path):
     cluster.run("dataset", "add", name, path)
     cluster.run("shuffle", path, "-o", tmp_path / "out", *order)
     manifest = cluster.run("manifest", cluster.shuffle(name, *order))
-    assert (tmp_path / "out" / "manifest.json").read_bytes() == manifest
+    assert (tmp_path / "out" / "_manifest.json").read_bytes() == manifest

@@ -46,7 +46,7 @@ def test_an_export_is_not_finished_on_the_disk_of_a_host_that_lacks_the_mount(
         nodes.running[1].terminate()
         nodes.running[1].wait()
         nodes.await_workers(1)
-    shards, had_manifest = set(bare.glob("shard-*")), (bare / "manifest.json").exists()
+    shards, had_manifest = set(bare.glob("shard-*")), (bare / "_manifest.json").exists()
 
     def has_ended_or_doubts():
         return export.poll() is not None or "export_unseen" in (tmp_path / "n0.log").read_text()
@@ -56,7 +56,7 @@ def test_an_export_is_not_finished_on_the_disk_of_a_host_that_lacks_the_mount(
             wait_until(has_ended_or_doubts, "the export has asked the other machine")
             assert export.poll() is None
             assert set(bare.glob("shard-*")) == shards
-            assert (bare / "manifest.json").exists() == had_manifest
+            assert (bare / "_manifest.json").exists() == had_manifest
             # As if the other machine had only been slow to show the folder.
             shutil.rmtree(real, ignore_errors=True)
             real.symlink_to(bare)

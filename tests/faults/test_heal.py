@@ -254,7 +254,7 @@ def test_an_export_survives_a_worker_and_its_coordinator(start_cluster, tmp_path
         wait_until(lambda: list(out.glob("shard-*.txt")), "a shard is written")
         cluster.coordinators[0].kill()
         cluster.workers[0].kill()
-        assert not (out / "manifest.json").exists()
+        assert not (out / "_manifest.json").exists()
         written = {path: path.stat().st_ino for path in out.glob("shard-*.txt")}
         cluster.up()
         assert export.wait() == 0, export.stderr.read()

@@ -271,7 +271,7 @@ def test_a_pipe_may_be_compressed_and_have_a_header(shuffler):
 def test_the_index_as_documented_finds_and_checks_any_record(shuffler, flags):
     records = made_up.typical(30_000)
     stored = shuffler.shards({"a.txt": b"".join(records)}, *flags)
-    entries = json.loads((shuffler.out / "manifest.json").read_bytes())["shards"]
+    entries = json.loads((shuffler.out / "_manifest.json").read_bytes())["shards"]
     index = io.BytesIO((shuffler.out / "_index").read_bytes())
     magic, version, frame_bytes, stride, count = struct.unpack("<8sIIQQ", index.read(32))
     assert (magic, version, count) == (b"eshufidx", 1, SHARDS)
@@ -313,7 +313,7 @@ def test_the_working_directory_is_filled_by_one_run_at_a_time(eshuf, tmp_path):
     assert sorted(p.name for p in tmp_path.iterdir()) == [
         ".huggingface.yaml",
         "_index",
-        "manifest.json",
+        "_manifest.json",
         "shard-00000.txt",
     ]
     assert tmp_path.stat().st_ino == inode

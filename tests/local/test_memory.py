@@ -84,7 +84,7 @@ def test_a_mixture_stays_within_memory(start_cluster, tmp_path, repeat):
     assert_workers_stayed_within_limit(cluster)
     flags += ["-o", tmp_path / "out", "--memory", "64MB"]
     assert peak_rss_bytes(cluster, tmp_path, "shuffle", path, *flags) <= LIMIT_BYTES
-    assert (tmp_path / "out/manifest.json").read_bytes() == manifest
+    assert (tmp_path / "out/_manifest.json").read_bytes() == manifest
 
 
 def test_the_audit_needs_no_memory_for_each_record(eshuf, tmp_path):
@@ -223,14 +223,14 @@ def test_shuffle_counts_the_manifest_of_an_earlier_output(eshuf, tmp_path, follo
     eshuf.run(
         "shuffle", write_records(tmp_path / "a.txt", [b"a\n"] * 40_000), "-o", earlier, "--seed=1"
     )
-    manifest = json.loads((earlier / "manifest.json").read_text())
+    manifest = json.loads((earlier / "_manifest.json").read_text())
     [first] = manifest["shards"]
     (earlier / first["name"]).write_bytes(b"a\n")
     first.update(records=1, bytes=2, crc32=format(zlib.crc32(b"a\n"), "08x"))
     for number in range(1, 40_000):
         manifest["shards"].append(first | {"name": f"shard-{number:05}.txt"})
         (earlier / manifest["shards"][-1]["name"]).hardlink_to(earlier / first["name"])
-    (earlier / "manifest.json").write_text(json.dumps(manifest))
+    (earlier / "_manifest.json").write_text(json.dumps(manifest))
     inputs = [tmp_path / "a.txt", "--after", earlier] if follows else [earlier / first["name"]]
     command = ["shuffle", *inputs, "-o", tmp_path / "out", "--seed=1", "--epoch=1"]
     peak = tmp_path / "used"

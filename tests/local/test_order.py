@@ -129,7 +129,7 @@ def test_a_cluster_and_one_machine_write_the_same_folder(cluster, folder, tmp_pa
     job = cluster.shuffle(name, *flags)
     cluster.run("get", job, "-o", tmp_path / "cluster")
     subprocess.run(["diff", "-r", tmp_path / "alone", tmp_path / "cluster"], check=True)
-    assert cluster.run("manifest", job) == (tmp_path / "alone" / "manifest.json").read_bytes()
+    assert cluster.run("manifest", job) == (tmp_path / "alone" / "_manifest.json").read_bytes()
 
 
 def untidy_file(generator):

@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 
+from eshuf import open_folder
 from harness import write_records
 
 BOM = b"\xef\xbb\xbf"
@@ -76,7 +77,7 @@ def test_an_incomplete_output_is_refused_however_it_is_named(eshuf, tmp_path, na
     elif fault == "cut short":
         (out / "shard-00000.txt").write_bytes(b"a\n")
     else:
-        (out / "manifest.json").unlink()
+        (out / "_manifest.json").unlink()
         (out / ".eshuf-export-1").mkdir()
     assert fault in eshuf.fail("shuffle", out / named, "-o", tmp_path / "again")
 
@@ -141,3 +142,21 @@ def test_a_shard_may_be_compressed_with_a_large_window(eshuf, tmp_path):
     command = ["shuffle", out, "-o", tmp_path / "again"]
     needed = re.search(r"--memory to (\d+MB)", eshuf.fail(*command, "--memory=32MB"))[1]
     assert eshuf.json(*command, "--memory", needed)["records"] == 50_000
+
+
+def test_a_folder_with_the_manifests_old_name_opens(cluster, name, tmp_path):
+    source, out = write_records(tmp_path / "a.txt", [b"a\n", b"b\n"] * 9), tmp_path / "out"
+    cluster.run("dataset", "add", name, source)
+    job = cluster.shuffle(name, "--seed=1", "--shards=2")
+    cluster.run("get", job, "-o", out)
+    assert all(path.name.startswith(("shard-", "_", ".")) for path in out.iterdir())
+    (out / "_manifest.json").rename(out / "manifest.json")
+    files = {path: path.read_bytes() for path in out.iterdir()}
+    assert cluster.json("verify", out)["ok"]
+    assert len(open_folder(out)) == 18
+    assert cluster.json("shuffle", out, "-o", tmp_path / "again")["records"] == 18
+
+    (out / "shard-00001.txt").unlink()
+    assert "remove its manifest.json" in cluster.fail("shuffle", out, "-o", tmp_path / "third")
+    cluster.run("export", job, out)
+    assert {path: path.read_bytes() for path in out.iterdir()} == files

@@ -244,7 +244,7 @@ def test_another_node_of_its_own_host_is_no_witness_of_an_export(tmp_path):
         live 3
         seq 9 | eshuf dataset add data - >&2
         eshuf export "$(eshuf submit data --seed 1 --wait)" "$PWD/shared/out" >&2 &
-        until grep -q export_unseen log2-4 || [[ -e bare/out/manifest.json ]]; do sleep 0.1; done
+        until grep -q export_unseen log2-4 || [[ -e bare/out/_manifest.json ]]; do sleep 0.1; done
     """
     run_isolated(tmp_path, "10.0.0.2 meta\n", NODES_FOR_DISKS + script)
     assert not list(tmp_path.glob("bare/out/[!.]*"))

@@ -131,7 +131,7 @@ def test_an_export_under_way_ends_with_its_root(start_cluster, tmp_path):
     log = cluster.folder / "logs" / "coordinator-0.log"
     wait_until(lambda: "export_ended" in log.read_text(), "the export has ended")
     assert "not under the roots" in log.read_text()
-    assert not (tmp_path / "out" / "manifest.json").exists()
+    assert not (tmp_path / "out" / "_manifest.json").exists()
 
 
 def test_a_command_of_an_older_version_gets_no_pass(cluster, name):

@@ -158,7 +158,7 @@ def test_server_side_paths_stay_under_the_roots(add_team, text, tmp_path):
         assert "not under the roots" in team.fail("export", job, folder)
     assert not list(tmp_path.glob("*epoch*"))
     team.run("export", job, root / "epoch")
-    assert (root / "epoch" / "manifest.json").exists()
+    assert (root / "epoch" / "_manifest.json").exists()
 
 
 def test_a_root_stays_the_folder_that_was_granted(cluster, add_team, text, tmp_path):

@@ -79,8 +79,8 @@ def test_a_sound_folder_of_other_records_fails(eshuf, path, tmp_path, other, eac
 
 
 def test_a_manifest_with_another_seed_fails(eshuf, path, output):
-    manifest = json.loads((output / "manifest.json").read_text())
-    (output / "manifest.json").write_text(json.dumps(manifest | {"seed": "43"}))
+    manifest = json.loads((output / "_manifest.json").read_text())
+    (output / "_manifest.json").write_text(json.dumps(manifest | {"seed": "43"}))
     assert verdict(eshuf, output, "--input", path) == (1, True, False)
 
 

@@ -80,7 +80,7 @@ class Mixer:
         if self.cluster:
             self.cluster.run("get", self.result["job"], "-o", self.out)
         self.eshuf.run("verify", self.out)
-        self.manifest = json.loads((self.out / "manifest.json").read_bytes())
+        self.manifest = json.loads((self.out / "_manifest.json").read_bytes())
         return [path.read_bytes() for path in sorted(self.out.glob("shard-*"))]
 
     def expect(self, records, *flags, seed="42"):

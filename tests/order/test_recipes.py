@@ -63,7 +63,7 @@ def test_a_year_later(cluster, name, tmp_path):
         assert f"source {code} (now " in cluster.fail(*command, *recipe)
         assert "own mixture" in cluster.fail(*command, *recipe, "--repeat=1,1")
         assert "--seed" in cluster.fail(*command, *recipe, "--seed=1")
-        assert "not a recipe" in cluster.fail(*command, "--recipe", tmp_path / "out/manifest.json")
+        assert "not a recipe" in cluster.fail(*command, "--recipe", tmp_path / "out/_manifest.json")
     assert not (tmp_path / "no").exists()
 
 

@@ -44,7 +44,7 @@ def test_a_file_of_several_units_with_a_huge_row_is_read_again(start_cluster, tm
     cluster.up()
     cluster.run("shuffle", file, "-o", tmp_path / "local", "--memory=2GB", *ORDER)
     job = cluster.shuffle("data", "--no-spare", *ORDER)
-    assert cluster.run("manifest", job) == (tmp_path / "local/manifest.json").read_bytes()
+    assert cluster.run("manifest", job) == (tmp_path / "local/_manifest.json").read_bytes()
     shutil.rmtree(tmp_path)
 
 

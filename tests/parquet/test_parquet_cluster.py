@@ -78,14 +78,14 @@ def test_a_mixture_of_rows(cluster, loaded, tmp_path):
 
 def test_get_cat_and_export_give_the_files_of_one_machine(cluster, loaded, tmp_path):
     expected = files_of(loaded.local)
-    assert cluster.run("manifest", loaded.job) == expected["manifest.json"]
+    assert cluster.run("manifest", loaded.job) == expected["_manifest.json"]
     cluster.run("get", loaded.job, "-o", tmp_path / "got")
     assert files_of(tmp_path / "got") == expected
     assert cluster.run("cat", loaded.job, "--shard", 1) == expected["shard-00001.parquet"]
     assert read([pa.BufferReader(cluster.run("cat", loaded.job))]) == loaded.table
     export = ["export", loaded.job, tmp_path / "shared"]
     assert not cluster.json(*export, "--part=1/2")["finished"]
-    assert not (tmp_path / "shared/manifest.json").exists()
+    assert not (tmp_path / "shared/_manifest.json").exists()
     assert [cluster.json(*export)["finished"] for _ in range(2)] == [True, True]
     assert files_of(tmp_path / "shared") == expected
     flip_a_bit(tmp_path / "shared/shard-00001.parquet")

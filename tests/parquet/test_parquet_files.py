@@ -71,7 +71,7 @@ def test_the_output_depends_on_the_rows_alone(shuffle, tmp_path):
     [packed] = shuffle(flags=["--compress", "zstd"], output="packed")
     assert pq.read_metadata(packed).row_group(0).column(0).compression == "ZSTD"
     assert read([packed]) == read([shard])
-    assert files_of(packed.parent)["manifest.json"] == files_of(shard.parent)["manifest.json"]
+    assert files_of(packed.parent)["_manifest.json"] == files_of(shard.parent)["_manifest.json"]
 
 
 def test_far_times_and_odd_floats_keep_their_bits(shuffle, tmp_path):
@@ -107,7 +107,7 @@ def test_rows_have_the_documented_bytes(shuffle, tmp_path):
         "s": b"\1\xc8\1" + b"x" * 200,
     }
     encoded = b"".join(parts.values())
-    [shard] = json.loads((tmp_path / "out/manifest.json").read_bytes())["shards"]
+    [shard] = json.loads((tmp_path / "out/_manifest.json").read_bytes())["shards"]
     assert (shard["bytes"], shard["crc32"]) == (len(encoded), f"{zlib.crc32(encoded):08x}")
 
 
@@ -150,7 +150,7 @@ def test_other_tools_read_the_folder(shuffle, tmp_path, monkeypatch):
     assert (list(loaded), loaded.features) == (rows, features)
     database = duckdb.connect(config={"autoinstall_known_extensions": False})
     assert database.sql(f"FROM '{folder}/*.parquet'").to_arrow_table().to_pylist() == rows
-    assert pq.read_table(folder, ignore_prefixes=[".", "_", "manifest"]).to_pylist() == rows
+    assert pq.read_table(folder).to_pylist() == rows
 
 
 def test_folders_of_partitions_become_columns(shuffle, tmp_path):

@@ -22,7 +22,7 @@ def remake(cluster, name, source, out):
     job = cluster.shuffle(name, "--seed=1")
     recipe = cluster.run("recipe", job)
     cluster.run("shuffle", "--recipe=-", "-o", out, input=recipe)
-    assert (out / "manifest.json").read_bytes() == cluster.run("manifest", job)
+    assert (out / "_manifest.json").read_bytes() == cluster.run("manifest", job)
     return recipe
 
 

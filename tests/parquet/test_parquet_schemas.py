@@ -63,7 +63,7 @@ def test_equal_rows_have_equal_bytes_however_they_were_declared(shuffle, tmp_pat
     whole = write(tmp_path / "whole.parquet", pa.Table.from_pylist(rows, schema))
     assert read(shuffle()).to_pylist() == shuffled(read([whole])).to_pylist()
     shuffle(whole, output="whole")
-    manifests = [files_of(tmp_path / name)["manifest.json"] for name in ("out", "whole")]
+    manifests = [files_of(tmp_path / name)["_manifest.json"] for name in ("out", "whole")]
     assert manifests[0] == manifests[1]
 
 

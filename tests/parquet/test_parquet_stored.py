@@ -21,7 +21,7 @@ def test_stored_rows_open_whole(stored, tmp_path, monkeypatch):
     stored.up()
     stored.run("get", job, "-o", tmp_path / "got")
     assert read(shards_in(tmp_path / "got")) == expected
-    assert stored.run("manifest", job) == (output / "manifest.json").read_bytes()
+    assert stored.run("manifest", job) == next(output.glob("*manifest.json")).read_bytes()
     for target in job, output, tmp_path / "got":
         assert stored.json("verify", target)["ok"]
         assert stored.json("audit", target, "--input", inputs)["ok"]

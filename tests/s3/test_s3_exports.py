@@ -22,7 +22,7 @@ def test_an_export_of_many_shards_goes_on_after_a_refusal(s3_cluster, proxy, buc
     job = s3_cluster.shuffle("data", "--seed=1", "--shards=70")
     proxy.meddle = lambda request: "deny" if "shard-00060" in request.path else None
     assert "AccessDenied" in s3_cluster.fail("export", job, bucket.url("out"))
-    assert "out/manifest.json" not in bucket.list_keys()
+    assert "out/_manifest.json" not in bucket.list_keys()
     proxy.meddle = lambda request: None
     proxy.requests.clear()
     s3_cluster.run("export", job, bucket.url("out"))
@@ -110,7 +110,7 @@ def test_an_export_aborts_uploads_that_began_after_their_shard_was_written(
     s3_cluster, proxy, bucket, tmp_path
 ):
     def begin_as_a_worker_that_is_then_killed(request):
-        if is_put(request, "manifest.json"):
+        if is_put(request, "_manifest.json"):
             bucket.server.call("POST", f"/{bucket.name}/out/shard-00000.txt", uploads="")
 
     s3_cluster.run("dataset", "add", "data", write_records(tmp_path / "a.txt", lines(10_000)))
@@ -175,16 +175,18 @@ def export_behind_a_late_upload(s3_cluster, proxy, bucket, tmp_path, late):
 
 @pytest.mark.xfail(strict=True, reason="S3 cannot stop an upload that is on its way")
 def test_a_late_manifest_does_not_stop_the_next_export(s3_cluster, proxy, bucket, tmp_path):
-    _, second, _ = export_behind_a_late_upload(s3_cluster, proxy, bucket, tmp_path, "manifest.json")
+    _, second, _ = export_behind_a_late_upload(
+        s3_cluster, proxy, bucket, tmp_path, "_manifest.json"
+    )
     assert second.returncode == 0
 
 
-@pytest.mark.parametrize("late", ["shard-00000", "_index", ".huggingface", "manifest.json"])
+@pytest.mark.parametrize("late", ["shard-00000", "_index", ".huggingface", "_manifest.json"])
 def test_a_late_upload_never_becomes_part_of_the_next_export(
     s3_cluster, proxy, bucket, tmp_path, late
 ):
     first, second, right = export_behind_a_late_upload(s3_cluster, proxy, bucket, tmp_path, late)
-    if late == "manifest.json":
+    if late == "_manifest.json":
         assert "another manifest" in second.stderr
         assert "manifest says" in s3_cluster.fail("verify", bucket.url("out"))
         return

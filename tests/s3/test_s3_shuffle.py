@@ -22,7 +22,7 @@ def test_shuffle_reads_and_writes_objects_through_every_fault(eshuf, proxy, buck
     assert {fault for _, _, fault in proxy.requests} > faults
     assert any("partNumber=2" in path for _, path, _ in proxy.requests)
     writes = [path for method, path, _ in proxy.requests if method in ("PUT", "POST")]
-    assert writes[-1].endswith("/out/manifest.json")
+    assert writes[-1].endswith("/out/_manifest.json")
     assert hidden_names(bucket) == [".huggingface.yaml"]
     assert_output(bucket.download("out/", tmp_path / "out"), records, 1, shard_count=2)
     eshuf.run("verify", bucket.url("out"))
@@ -261,7 +261,7 @@ def test_an_upload_that_was_cut_off_leaves_no_parts(eshuf, proxy, bucket, tmp_pa
     assert not bucket.unfinished_uploads("out/shard-00000.txt")
 
 
-@pytest.mark.parametrize("name", ["shard-00001", "manifest.json"])
+@pytest.mark.parametrize("name", ["shard-00001", "_manifest.json"])
 def test_an_upload_that_outlives_an_interrupt_leaves_nothing_misleading(
     eshuf, proxy, bucket, tmp_path, name
 ):
@@ -280,7 +280,7 @@ def test_an_upload_that_outlives_an_interrupt_leaves_nothing_misleading(
         writer.terminate()
     ended.set()
     wait_until(lambda: any(name in key for key in bucket.list_keys()), "the upload has ended")
-    if name != "manifest.json":
+    if name != "_manifest.json":
         for source in bucket.url("out"), bucket.url("out/shard-*"):
             assert "unfinished" in eshuf.fail("shuffle", source, "-o", tmp_path / "read")
         eshuf.run(*command)

@@ -31,11 +31,11 @@ def test_workers_load_and_export_objects_through_every_fault(s3_cluster, proxy, 
     job = s3_cluster.shuffle("data", "--seed=1", "--shards=2")
     s3_cluster.run("export", job, bucket.url("out"))
     writes = [path for method, path, _ in proxy.requests if method in ("PUT", "POST")]
-    assert writes[-1].endswith("/out/manifest.json")
+    assert writes[-1].endswith("/out/_manifest.json")
     out = bucket.download("out/", tmp_path / "out")
     assert_output(out, records, 1, shard_count=2)
     assert json.loads(s3_cluster.run("manifest", job)) == json.loads(
-        (out / "manifest.json").read_bytes()
+        (out / "_manifest.json").read_bytes()
     )
 
 

@@ -197,7 +197,7 @@ def test_a_damaged_folder_never_gives_a_wrong_record(eshuf, tmp_path, flags):
 
 
 def test_a_folder_without_a_manifest_is_refused(tmp_path):
-    with pytest.raises(RefusedError, match=r"has no manifest\.json"):
+    with pytest.raises(RefusedError, match=r"has no _manifest\.json"):
         open_folder(tmp_path)
 
 

@@ -6,6 +6,7 @@ import struct
 import time
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from itertools import accumulate, chain, pairwise
@@ -43,7 +44,7 @@ def open_folder(place: str | os.PathLike[str], patience_seconds: float = 600) ->
     if place.startswith("s3://"):
         bucket, _, prefix = place.removeprefix("s3://").partition("/")
         store = S3Store(bucket, prefix and prefix.removesuffix("/") + "/", patience_seconds)
-    manifest = store.read("manifest.json")
+    manifest = _read_manifest(store)
     if holds_tokens(manifest):
         from eshuf.read.token_folder import TokenFolderEpoch
 
@@ -53,6 +54,15 @@ def open_folder(place: str | os.PathLike[str], patience_seconds: float = 600) ->
     from eshuf.read.parquet_folder import ParquetFolderEpoch
 
     return ParquetFolderEpoch(manifest, store, place)
+
+
+def _read_manifest(store: Store) -> bytes:
+    try:
+        return store.read("_manifest.json")
+    except RefusedError:
+        with suppress(RefusedError):
+            return store.read("manifest.json")  # Its name up to 0.5.0.
+        raise
 
 
 def read_index_header(store: Store, place: str, shards: int) -> tuple[int, int]:

@@ -12,7 +12,9 @@
 
 namespace eshuf {
 
-inline constexpr std::string_view kManifestName = "manifest.json";
+// Spark, Hive and pyarrow take no file for data whose name begins with `_`.
+inline constexpr std::string_view kManifestName = "_manifest.json";
+inline constexpr std::string_view kOldManifestName = "manifest.json";  // Written up to 0.5.0.
 inline constexpr std::string_view kIndexName = "_index";
 inline constexpr std::string_view kDatasetCardName = ".huggingface.yaml";
 

@@ -416,7 +416,7 @@ TEST(Input, FoldersAndGlobsExpandInBytewiseOrderOfPaths) {
   for (const char* name : {"a/z", "a.b", "a-b", "B", "\xc3\xa9", "a/_x", ".git/y", "[1]"}) {
     folder.Write(name, "");
   }
-  folder.Write("a/manifest.json", ManifestJson({}));
+  folder.Write("a/_manifest.json", ManifestJson({}));
   std::filesystem::create_directory_symlink("a", folder.Path("link"));
   const Records all = {"B", "[1]", "a-b", "a.b", "a/z", "link/z", "\xc3\xa9"};
   EXPECT_EQ(Listed(folder, ""), all);

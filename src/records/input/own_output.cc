@@ -26,11 +26,11 @@ struct Output {
 Error Incomplete(std::string_view folder, std::string_view cause) {
   return {ErrorKind::kInvalid,
           "{}: this output of eshuf is incomplete: {}. To read what is there, remove its {}",
-          folder.empty() ? "." : folder, cause, kManifestName};
+          folder.empty() ? "." : folder, cause, LastComponent(ManifestPath(folder))};
 }
 
 Manifest ManifestIn(std::string_view folder) {
-  const std::string path = JoinPath(folder, kManifestName);
+  const std::string path = ManifestPath(folder);
   try {
     return ParseManifest(ReadFile(path).value_or(""));
   } catch (const Error& error) {
@@ -39,8 +39,7 @@ Manifest ManifestIn(std::string_view folder) {
 }
 
 std::optional<pb::InputFile> OwnManifestIn(std::string_view folder) {
-  const std::string path = JoinPath(folder, kManifestName);
-  const std::optional<pb::InputFile> manifest = StorageFor(path).Stat(path);
+  const std::optional<pb::InputFile> manifest = FindManifest(folder);
   return manifest && IsOwnManifest(*manifest) ? manifest : std::nullopt;
 }
 
@@ -50,7 +49,8 @@ Output OutputIn(std::string_view folder, const std::function<void(uint64_t)>& ad
   if (file) admit_size(file->size());
   const std::optional<std::set<std::string>> names = NamesIfAllowed(folder);
   const auto has = [&](std::string_view name) { return names->contains(std::string(name)); };
-  if (names && !has(kManifestName) && (has(kDraftName) || has(kNotesName))) {
+  if (names && !has(kManifestName) && !has(kOldManifestName) &&
+      (has(kDraftName) || has(kNotesName))) {
     throw Error(ErrorKind::kInvalid, "{}: this output of eshuf is unfinished: it has no {}",
                 folder.empty() ? "." : folder, kManifestName);
   }
@@ -70,8 +70,27 @@ Output OutputIn(std::string_view folder, const std::function<void(uint64_t)>& ad
 
 }  // namespace
 
+std::optional<pb::InputFile> FindManifest(std::string_view folder) {
+  const auto find = [&](std::string_view name) {
+    return StorageFor(folder).Stat(JoinPath(folder, name));
+  };
+  try {
+    if (std::optional<pb::InputFile> file = find(kManifestName)) return file;
+  } catch (const Error& error) {
+    // S3 answers "denied" for a missing object to those who may not list the bucket.
+    if (error.kind() != ErrorKind::kDenied || !find(kOldManifestName)) throw;
+  }
+  return find(kOldManifestName);
+}
+
+std::string ManifestPath(std::string_view folder) {
+  const std::optional<pb::InputFile> file = FindManifest(folder);
+  return JoinPath(folder, file ? LastComponent(file->path()) : kManifestName);
+}
+
 bool IsOwnManifest(const pb::InputFile& file) {
-  if (LastComponent(file.path()) != kManifestName || file.stream()) return false;
+  const std::string_view name = LastComponent(file.path());
+  if ((name != kManifestName && name != kOldManifestName) || file.stream()) return false;
   std::string head(256, '\0');
   head.resize(StorageFor(file.path()).Open(file)->Read(0, head));
   return head.find(fmt::format("\"{}\"", kOrderName)) != std::string::npos;
@@ -106,7 +125,7 @@ std::vector<std::string> ShardFormats(std::span<const pb::InputFile> files,
       throw Error(ErrorKind::kInvalid,
                   "{}: the {} beside it does not list it, so it may be left from another epoch. "
                   "Remove one of the two",
-                  file.path(), kManifestName);
+                  file.path(), LastComponent(ManifestPath(entry->first)));
     }
     const ShardEntry& shard = listed->second;
     if (name != plain || shard.bytes == file.size()) {

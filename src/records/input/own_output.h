@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -11,6 +12,12 @@
 #include "records/format/format.pb.h"
 
 namespace eshuf {
+
+// The file that has a manifest's name in the folder, the present name or else the old one.
+std::optional<pb::InputFile> FindManifest(std::string_view folder);
+
+// The path of that file, or if there is none, the path that a new manifest gets.
+std::string ManifestPath(std::string_view folder);
 
 bool IsOwnManifest(const pb::InputFile& file);
 bool HasOwnManifest(std::string_view folder);

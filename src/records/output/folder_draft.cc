@@ -13,6 +13,7 @@
 #include "records/files/storage.h"
 #include "records/format/file_names.h"
 #include "records/format/manifest.h"
+#include "records/input/own_output.h"
 #include "records/output/dataset_card.h"
 #include "records/output/shard_index.h"
 #include "runtime/base/bytes.h"
@@ -88,7 +89,7 @@ std::vector<std::string> FilesOf(const std::string& manifest_json) {
 
 // Takes back exactly the files that have left a draft which still has its manifest.
 void UndoMoveUp(const std::string& draft, const std::string& path) {
-  const std::optional<std::string> manifest = ReadFile(JoinPath(draft, kManifestName));
+  const std::optional<std::string> manifest = ReadFile(ManifestPath(draft));
   if (!manifest) return;
   for (const std::string& name : FilesOf(*manifest)) {
     if (!posix::Status(JoinPath(draft, name))) posix::Unlink(JoinPath(path, name));
@@ -185,7 +186,7 @@ void FolderDraft::RemoveIfAbandoned(const std::string& draft) const {
 
 // Only its own machine can tell that a process was killed while it moved its files up.
 void FolderDraft::RecoverMoveUp() const {
-  if (!inside_ || !posix::Status(prefix_) || posix::Status(JoinPath(path_, kManifestName))) return;
+  if (!inside_ || !posix::Status(prefix_) || FindManifest(path_)) return;
   const posix::OpenFile folder(prefix_, O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
   if (ReadFile(JoinPath(prefix_, kMachineName)).value_or(machine_) != machine_ ||
       !Lock(folder, path_) || !HasName(folder, prefix_)) {

@@ -8,6 +8,7 @@
 #include "records/format/format_names.h"
 #include "records/format/megatron_index.h"
 #include "records/format/parquet_header.h"
+#include "records/input/own_output.h"
 #include "records/input/unit_reader.h"
 #include "records/output/parquet_shards.h"
 #include "records/output/shard_check.h"
@@ -138,7 +139,7 @@ std::vector<uint64_t> PartOffsets(const pb::OutputPlan& plan, const Manifest& ma
 void CheckNoOtherData(const std::string& folder, const Manifest& manifest) {
   const std::vector<std::string> own = ShardFileNames(manifest);
   for (const std::string& name : StorageFor(folder).Names(folder)) {
-    if (name == kManifestName || name == "lost+found" || IsHiddenName(name)) continue;
+    if (name == kOldManifestName || name == "lost+found" || IsHiddenName(name)) continue;
     if (!BelongsToShards(own, name)) {
       throw Damaged(JoinPath(folder, name), "the manifest does not list it");
     }
@@ -163,7 +164,7 @@ pb::OutputPlan PlanOfFolder(const std::string& folder, const Manifest& manifest)
         ShardHeader(format, entry.records).size() + ShardTrailer(format).size();
     if (entry.name != StoredShardName(plan, shard) || entry.records != ShardRecords(plan, shard) ||
         entry.bytes < framing + entry.records) {
-      throw Damaged(JoinPath(folder, kManifestName), "its entry for {} is wrong", entry.name);
+      throw Damaged(ManifestPath(folder), "its entry for {} is wrong", entry.name);
     }
     plan.set_record_bytes(plan.record_bytes() + entry.bytes - framing);
   }
@@ -197,7 +198,7 @@ void RecallShards(const std::string& folder, const pb::OutputPlan& plan, const M
 }
 
 Manifest ReadManifest(const std::string& folder) {
-  const std::string path = JoinPath(folder, kManifestName);
+  const std::string path = ManifestPath(folder);
   const std::optional<std::string> json = ReadFile(path);
   if (!json)
     throw Error(ErrorKind::kNotFound, "{}: it is missing, so this is no finished output", path);

@@ -143,7 +143,7 @@ TEST(Output, BytesDoNotDependOnPiecesOrThreads) {
       std::string read;
       ReadFolderRecords(folder.Path("one"), [&](const RecordBatch& batch) { read += batch.bytes; });
       EXPECT_TRUE(read == lines.bytes());
-      if (!zstd) EXPECT_EQ(ReadFile(folder.Path("one/manifest.json")), lines.PlainManifest());
+      if (!zstd) EXPECT_EQ(ReadFile(folder.Path("one/_manifest.json")), lines.PlainManifest());
     }
   }
 }
@@ -227,7 +227,7 @@ TEST(OutputDraft, IsRemovedByASignalOrAfterAKillByTheNextDraft) {
     EXPECT_EQ(posix::Names(folder.Path()).size(), 1);
     Lines(5, 1).WriteFolder(path);
     EXPECT_EQ(posix::Names(path),
-              (Names{".huggingface.yaml", "_index", "manifest.json", "shard-00000.txt"}));
+              (Names{".huggingface.yaml", "_index", "_manifest.json", "shard-00000.txt"}));
     fs::remove_all(folder.Path("out"));
   }
 }

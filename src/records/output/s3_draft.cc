@@ -17,6 +17,7 @@
 
 #include "records/files/storage.h"
 #include "records/format/manifest.h"
+#include "records/input/own_output.h"
 #include "records/output/dataset_card.h"
 #include "records/output/shard_index.h"
 #include "records/s3/connection.h"
@@ -164,7 +165,7 @@ void S3Draft::CheckEmpty() const {
 // Shards that have their manifest are whole, and readers may have found them, so they stay.
 void S3Draft::RemoveShards() const {
   Storage& storage = StorageFor(folder_);
-  if (storage.Stat(JoinPath(folder_, kManifestName))) return;
+  if (FindManifest(folder_)) return;
   std::vector<S3Location> written;
   for (const std::string& name : storage.Names(folder_)) {
     if (name.starts_with("shard-") || name == kIndexName || name == kDatasetCardName) {

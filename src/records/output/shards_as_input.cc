@@ -62,7 +62,7 @@ void CheckShards(const Manifest& manifest, std::span<const pb::InputFile* const>
     throw Error(ErrorKind::kInvalid,
                 "{}: it differs from what the {} beside it says, so it is damaged, changed or of "
                 "another epoch. To read it as it is, remove that manifest",
-                file.path(), kManifestName);
+                file.path(), LastComponent(ManifestPath(FolderOf(file.path()))));
   };
   // Decoders have a quarter of the memory.
   const uint64_t threads = std::clamp<uint64_t>(

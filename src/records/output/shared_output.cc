@@ -7,6 +7,7 @@
 #include "records/files/in_parallel.h"
 #include "records/files/storage.h"
 #include "records/format/parquet_header.h"
+#include "records/input/own_output.h"
 #include "records/output/dataset_card.h"
 #include "records/output/output_reader.h"
 #include "records/output/parquet_shards.h"
@@ -108,7 +109,8 @@ bool SharedOutput::Has(std::string_view name, std::string_view bytes) const {
 
 // Throws kConflict if the folder holds another finished output. No manifest tells of a schema.
 bool SharedOutput::IsFinished() const {
-  const auto found = ReadFile(JoinPath(folder(), kManifestName), manifest_bytes_ + 1);
+  const std::optional<pb::InputFile> file = FindManifest(folder());
+  const auto found = file ? ReadFile(file->path(), manifest_bytes_ + 1) : std::nullopt;
   if (!found) return false;
   if (Sha256(*found) != manifest_hash_) throw Occupied(folder(), "another manifest");
   if (IsParquet(plan_.format()) &&
@@ -386,7 +388,7 @@ void SharedOutput::PrepareRetry(const Error& failure, int earlier_tries) const {
   if ((lasts && earlier_tries > 0) || earlier_tries == kTriesMax) throw Error(failure);
   try {
     if (failure.kind() == ErrorKind::kExhausted && RemoveUnfinishedFiles()) return;
-    if (StorageFor(folder()).Stat(JoinPath(folder(), kManifestName))) return;
+    if (FindManifest(folder())) return;
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the first failure says more.
   }
   throw Error(failure);
