@@ -24,6 +24,5 @@ That is too few to rule out that it got worse. In some runs of each kind the hea
 **What failed.** With 15 s beside jobs too, `Waves.AWorkerThatCannotWriteDoesNotHoldUpTheOthers` took 56 s, where 48 are allowed: its disk is only slow, but passed for hanging.
 I did not try to void the copies at the first news of a stall. The stalls of disks that are all slow are out of step, so each would stand out now and then.
 
-**Open.** While most disks stall, a load does not wait for one that has ended a stall in the last minute, or it might never end on disks that are all slow.
-If most disks are that slow and then hang, a load in that minute counts their copies. Closing that needs a proof that outlasts a client's request, which was not tried for lack of time.
-`tests/open/test_open_slow_disks.py` shows it.
+**The last gap.** In 0.5.0, while most disks stalled, a load did not wait for one that had ended a stall in the last minute. If they then hung, it counted their copies.
+Both exceptions are deleted, so only a passed test proves a disk. A load on disks that are all that slow may now fail instead. See `tests/faults/test_slow_disks.py`.

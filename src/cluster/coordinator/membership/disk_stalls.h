@@ -1,8 +1,6 @@
 // Tells a disk that hangs from one that is only slow, whose stalls end.
 #pragma once
 
-#include <cstdint>
-
 #include "cluster/coordinator/membership/absence_timing.h"
 #include "runtime/io/host.h"
 
@@ -12,11 +10,6 @@ class DiskStalls {
  public:
   // For each `tick` in which the worker is heard. A stall `stands_out` unless most disks have one.
   void Note(Duration tick, bool stalls, bool stands_out, bool large_jobs_run) {
-    since_end_ += tick;
-    if (!stalls && length_ > 0s) {
-      ++ended_;
-      since_end_ = 0s;
-    }
     length_ = stalls ? length_ + tick : 0s;
     stood_out_ = stalls && stands_out ? stood_out_ + tick : 0s;
     const Duration grace = large_jobs_run ? kHealingGraceBesideJobs : kHealingGrace;
@@ -24,16 +17,10 @@ class DiskStalls {
   }
 
   [[nodiscard]] bool hangs() const { return hangs_; }
-  [[nodiscard]] uint64_t ended() const { return ended_; }
-  [[nodiscard]] bool one_ended_lately() const { return ended_ > 0 && since_end_ < kLately; }
 
  private:
-  static constexpr Duration kLately = 1min;
-
   Duration length_{};     // Of the present stall.
   Duration stood_out_{};  // Without a break.
-  Duration since_end_{};
-  uint64_t ended_ = 0;
   bool hangs_ = false;
 };
 

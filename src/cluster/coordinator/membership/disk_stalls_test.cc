@@ -28,10 +28,8 @@ TEST(DiskStalls, AHangLastsUntilTheStallEnds) {
   StallUntilItHangs(stalls, /*stands_out=*/true, /*large_jobs_run=*/false);
   stalls.Note(1s, /*stalls=*/true, /*stands_out=*/false, /*large_jobs_run=*/true);
   EXPECT_TRUE(stalls.hangs());
-  EXPECT_FALSE(stalls.one_ended_lately());
   stalls.Note(1s, /*stalls=*/false, /*stands_out=*/false, /*large_jobs_run=*/true);
   EXPECT_FALSE(stalls.hangs());
-  EXPECT_TRUE(stalls.one_ended_lately());
 }
 
 }  // namespace

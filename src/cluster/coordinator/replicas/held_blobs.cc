@@ -35,17 +35,12 @@ Task<> UntilProved(Fleet fleet, const Member& worker, uint64_t state) {
 }
 
 bool SeemsAsBefore(const Member& worker, uint64_t state) {
-  const bool is_slow_like_most = worker.heartbeat.disk_stalls() && !worker.disk_fails() &&
-                                 worker.disk_stalls.one_ended_lately();
-  return worker.live && !worker.FailedItsTest() && !is_slow_like_most &&
-         StateOf(worker.heartbeat) == state;
+  return worker.live && !worker.FailedItsTest() && StateOf(worker.heartbeat) == state;
 }
 
-// The end of a stall does for a proof, since a client would not wait for a second such test.
 Task<> UntilNews(Fleet fleet, const Member& worker, uint64_t state) {
   const Instant began = fleet.host.Now();
-  const uint64_t stalls_ended = worker.disk_stalls.ended();
-  while (SeemsAsBefore(worker, state) && worker.disk_stalls.ended() == stalls_ended) {
+  while (SeemsAsBefore(worker, state)) {
     if (fleet.host.Now() - began > kDiskProofMax) {
       throw Error(ErrorKind::kUnavailable, "{} has not passed a test of its disk", worker.name());
     }

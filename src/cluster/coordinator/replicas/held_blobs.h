@@ -21,8 +21,7 @@ Task<pb::HeldBlobs> ListBlobsOn(Fleet fleet, const Member& member, pb::ListBlobs
                                 Duration patience);
 
 // Returns once each worker has passed a new test of its disk, or the roster knows why not: it is
-// silent or in another state, or its disk fails or hangs, has just ended a stall, or is known to be
-// as slow as most. Throws kUnavailable after kDiskProofMax.
+// silent or in another state, or its disk fails or hangs. Throws kUnavailable after kDiskProofMax.
 Task<> TestDisks(Fleet fleet, std::vector<WorkerId> workers);
 
 }  // namespace eshuf

@@ -1,14 +1,13 @@
-"""An open bug of loads while most disks are very slow."""
+"""Loads while most disks are very slow."""
 
 import subprocess
 from pathlib import Path
 
-from open_bugs import open_bug, the_bug, within
+from open_bugs import within
 
 from harness import Cluster, wait_until, write_records
 
 
-@open_bug("a load does not wait for a disk that is known to be as slow as most")
 def test_a_load_counts_no_copy_on_slow_disks_that_then_hang_together(tmp_path):
     def stalling():
         return cluster.attempt("health").stdout.count(b"it hangs, or is very slow")
@@ -32,8 +31,7 @@ def test_a_load_counts_no_copy_on_slow_disks_that_then_hang_together(tmp_path):
         with cluster.start(*add) as load:
             confirmed = within(20, lambda: load.poll() == 0)
             load.kill()
-        with the_bug():
-            assert not confirmed
+        assert not confirmed
     finally:
         held.unlink(missing_ok=True)
         cluster.down()
