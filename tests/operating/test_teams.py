@@ -13,7 +13,6 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from open_bugs import open_bug, the_bug
 
 import reference
 from harness import PATIENCE_S, Team, wait_until, write_records
@@ -386,12 +385,9 @@ def block_bytes(cluster):
     return total
 
 
-HALF = open_bug("half of the workers' bytes is believed, since faults may leave each block twice")
-
-
 @pytest.mark.parametrize(
     ("quota", "held", "reported"),
-    [("1MB", 2e6, 0), ("60MB", 70e6, 0), pytest.param("60MB", 70e6, 55_000_000, marks=HALF)],
+    [("1MB", 2e6, 0), ("60MB", 70e6, 0), ("60MB", 70e6, 55_000_000)],
 )
 def test_a_load_that_reports_too_little_is_stopped_at_the_quota(
     start_cluster, quota, held, reported
@@ -420,8 +416,7 @@ def test_a_load_that_reports_too_little_is_stopped_at_the_quota(
                 time.sleep(0.02)
         wait_until(lambda: 429 in renewals or len(renewals) >= 3, "the load has been judged")
         load.kill()
-    with the_bug():
-        assert 429 in renewals[:3]
+    assert 429 in renewals[:3]
 
 
 def test_a_load_that_is_refused_at_its_end_is_told_of_the_quota(start_cluster):

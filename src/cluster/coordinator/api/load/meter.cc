@@ -20,8 +20,7 @@ constexpr Duration kPauseForEachWorker = 10ms;
 constexpr int kPauseForTimeTaken = 4;
 constexpr Duration kPauseMax = 30s;
 
-// For surplus copies, and for the lists and checksums of a tiny upload.
-constexpr uint64_t kSlackFactor = 2;
+// For the lists and checksums of a tiny upload.
 constexpr uint64_t kSlackBytes = 128 * kKiB;
 
 using BytesOfLoads = std::map<std::pair<uint32_t, uint64_t>, uint64_t>;  // By part and incarnation.
@@ -56,8 +55,7 @@ Task<uint64_t> UploadMeter::BytesToCharge(Load load, uint32_t parts, uint64_t re
     countings_.Spawn(Count(upload, parts));
     co_await WaitAtMost(host, counted_, kWaitMax);
   }
-  const uint64_t counted = readings_[upload].loads[key].bytes;
-  co_return counted / kSlackFactor <= reported ? reported : counted;
+  co_return std::max(reported, readings_[upload].loads[key].bytes);
 }
 
 Task<> UploadMeter::Count(OwnerId upload, uint32_t parts) {

@@ -18,9 +18,8 @@ class UploadMeter {
   explicit UploadMeter(CoordinatorContext& coordinator)
       : coordinator_(&coordinator), countings_(coordinator.host) {}
 
-  // What the client has `reported`, unless the load has stored too much for that, even if faults
-  // have left each block twice. Then it is the last count. This begins the next if one is due, and
-  // waits a moment for that. What earlier loads have left is the healer's to delete.
+  // The larger of what the client has `reported` and the last count. This begins the next count if
+  // one is due, and waits a moment for it. What earlier loads have left is the healer's to delete.
   Task<uint64_t> BytesToCharge(Load load, uint32_t parts, uint64_t reported);
 
  private:
