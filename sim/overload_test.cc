@@ -183,12 +183,10 @@ TEST(Overload, AJobCommitsWhileWorkersStallInTurn) {
   }
 }
 
-// Expected to fail, see journal/bugs/long-stalls-stop-all-jobs.md. About one seed in five does.
-TEST(OpenBug, ALargerJobCommitsWhileWorkersStallInTurnBesideADeadOne) {
-  std::string violation;
-  for (uint64_t seed = 1; seed <= 48 && violation.empty(); ++seed)
-    violation = ViolationOfStallsInTurn(seed, {5, true});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "the job: no answer in 3200.0 s");
+TEST(Overload, ALargerJobCommitsWhileWorkersStallInTurnBesideADeadOne) {
+  for (uint64_t seed = 1; seed <= 48; ++seed) {
+    EXPECT_EQ(ViolationOfStallsInTurn(seed, {5, true}), "") << seed;
+  }
 }
 
 // To the coordinator, the outages look like stalls of all workers.

@@ -38,8 +38,8 @@ On real processes, the two jobs of 30 MB then committed after 65 and 177 s, and 
 
 **Cost.** Within the slack, a commit that has too few other machines waits for a dead one, and does not yet say that it lacks machines. Such jobs are slow, because two workers that are never awake together exchange one
 socket buffer in each round. In the simulator, with six workers that run for 1 to 3 s between stalls of 15 s, 2 to 30 MB take 4 to 21 rounds, 100 MB about 75, and 5 MB that need three copies 60 to over 200.
-A copy takes about three rounds for each frame, since its source keeps a frame for a silent receiver for only 5 s.
 
-**Still open.** Beside a dead machine, a job of 5 MB misses the test's 200 rounds in 14 of 72 seeds, so the test has only 1 MB in that case. Keeping frames longer for a receiver that stalls was not tried.
+**Beside a dead machine,** a job of 5 MB missed the test's 200 rounds in 14 of 72 seeds in 0.5.0. A copy took about three rounds for each frame, since its source kept a frame for a silent
+receiver for only 5 s. The receiver now passes the job's slack to the source, and 48 of 48 seeds commit.
 
-**Tests.** `Overload.AJobCommitsWhileWorkersStallInTurn`. `OpenBug.ALargerJobCommitsWhileWorkersStallInTurnBesideADeadOne` is expected to fail.
+**Tests.** `Overload.AJobCommitsWhileWorkersStallInTurn` and `Overload.ALargerJobCommitsWhileWorkersStallInTurnBesideADeadOne`.

@@ -60,12 +60,13 @@ void RequireReadable(const Caller& caller, const pb::Blob& blob) {
 
 Task<RpcClient::Call> OpenRemoteBlob(RpcClient& rpc, pb::Peer worker, const pb::Blob& blob,
                                      uint64_t offset, uint64_t size, Duration patience,
-                                     bool is_step) {
+                                     bool is_step, Duration slack) {
   pb::ReadBlob request;
   *request.mutable_blob() = blob;
   request.set_offset(offset);
   request.set_size(size);
   request.set_is_step(is_step);
+  request.set_slack_ms(slack / 1ms);
   RpcClient::Call call = co_await rpc.Open(std::move(worker), patience);
   co_await call->Send(request);
   co_return call;
@@ -79,6 +80,7 @@ RemoteBlobStream::RemoteBlobStream(RpcClient& rpc, pb::Blob blob, std::vector<pb
       failover_(
           blob_.name(), std::move(holders),
           {.stall = std::min(kStallPatience, patience / 3) + slack, .silence = patience + slack}),
+      slack_(slack),
       offset_(offset),
       left_(size) {}
 
@@ -90,7 +92,7 @@ Task<> RemoteBlobStream::NextFrom(const pb::Peer& holder, Duration patience,
   if (!call) {
     asked_ = step_bytes_ ? std::min(left_, step_bytes_()) : left_;
     call.emplace(co_await OpenRemoteBlob(*rpc_, holder, blob_, offset_, asked_, patience,
-                                         step_bytes_ != nullptr));
+                                         step_bytes_ != nullptr, slack_));
   }
   into = into.first((co_await call->channel().ReceiveFrame(into)).size());
   offset_ += into.size();

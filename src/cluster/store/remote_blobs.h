@@ -38,11 +38,11 @@ void RequireReadable(const Caller& caller, const pb::Blob& blob);
 // One call for bytes [offset, offset + size) of a blob, which then come as frames.
 Task<RpcClient::Call> OpenRemoteBlob(RpcClient& rpc, pb::Peer worker, const pb::Blob& blob,
                                      uint64_t offset, uint64_t size, Duration patience,
-                                     bool is_step = false);
+                                     bool is_step = false, Duration slack = {});
 
 // Bytes [offset, offset + size) of a blob, from the first of `holders` that has them.
-// If a connection or a holder fails part-way, the next one goes on from there. All its waits grow
-// by `slack`.
+// If a connection or a holder fails part-way, the next one goes on from there. All its waits, and
+// the holders' waits for it, grow by `slack`.
 class RemoteBlobStream {
  public:
   RemoteBlobStream(RpcClient& rpc, pb::Blob blob, std::vector<pb::Peer> holders, uint64_t offset,
@@ -70,6 +70,7 @@ class RemoteBlobStream {
   RpcClient* rpc_;
   pb::Blob blob_;
   Failover failover_;
+  Duration slack_;
   uint64_t offset_;
   uint64_t left_;
   uint64_t asked_ = 0;  // Of those, in the present call.

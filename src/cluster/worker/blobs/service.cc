@@ -128,7 +128,7 @@ class BlobService {
     // A client that stops reading must not hold up the cluster's own traffic.
     const bool is_peer = caller.claims.scope() == pb::Claims::CLUSTER;
     MemoryPool& pool = is_peer ? worker_->transfers : worker_->readers;
-    caller.channel.set_patience(kFrameHoldPatience);
+    caller.channel.set_patience(kFrameHoldPatience + (is_peer ? 1ms * request.slack_ms() : 0ms));
     std::unique_ptr<BlobReader> reader;
     co_await worker_->host.Offload(
         [&] { reader = std::make_unique<BlobReader>(worker_->blobs, request.blob()); });
