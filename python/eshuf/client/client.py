@@ -76,8 +76,10 @@ class Job:
         self, timeout_seconds: float = float("inf"), *, all_copies: bool = False
     ) -> None:
         deadline = time.monotonic() + timeout_seconds
+        poll_seconds = 0  # A frozen coordinator holds a poll for its whole length, so they grow.
         while True:
-            seconds = round(min(_POLL_SECONDS, max(0, deadline - time.monotonic())))
+            seconds = round(min(poll_seconds, max(0, deadline - time.monotonic())))
+            poll_seconds = min(2 * poll_seconds + 1, _POLL_SECONDS)
             status = self.status(seconds, all_copies=all_copies)
             committed = status["state"] == "committed"
             if committed and (not all_copies or status["all_copies"]):
