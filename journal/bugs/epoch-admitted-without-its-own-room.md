@@ -1,4 +1,4 @@
-# An epoch without spares is admitted without the room for its own rebuild (open)
+# An epoch without spares is admitted without the room for its own rebuild
 
 **Found by** a developer (a model), from reading, and confirmed on real processes.
 
@@ -8,7 +8,7 @@ the third disk had grown. Then it took 3 s. An epoch of 280 MB was not rebuilt e
 **Cause.** A job needs room for its epoch and its runs, beside what is kept for the epochs that have committed. Its own share is kept only after the commit.
 The room of its runs makes up for that where the share is less than the epoch's size, but not on two to four racks, or three or four machines.
 
-**Why it is open.** No fix was tried. Admission would have to work out the share with the new epoch, and with those that are running, before it knows where they will lie.
-That changes which jobs wait and which are refused on the smallest clusters, where the manual already advises spares.
+**Fix.** A job reserves the larger of the room for its runs and the room for its own rebuild (`DiskBytesToStart`).
 
-**Test.** `test_a_large_epoch_without_spares_waits_or_can_be_rebuilt` in `tests/open/test_open_room.py` is expected to fail.
+**Test.** `test_the_largest_epoch_without_spares_that_is_admitted_can_be_rebuilt` in `tests/faults/test_room_for_rebuilds.py`. The old test submitted one size, which is now refused,
+and would have checked nothing.

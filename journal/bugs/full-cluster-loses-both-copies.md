@@ -1,4 +1,4 @@
-# A full cluster cannot rebuild the segments that lose their spares too (open)
+# A full cluster cannot rebuild the segments that lose their spares too
 
 **Found by** a developer (a model), from reading, and confirmed on real processes.
 
@@ -8,7 +8,7 @@ segments. Nine were rebuilt, and then the disks were full. `health` named the lo
 **Cause.** [Room for rebuilds](no-room-to-rebuild.md) is kept only for epochs without spares. The others have just the reserve of up to 5%.
 On M machines, two hold both copies of 2 / (M (M - 1)) of the segments on average: a sixth on four. The same should hold for few racks, which was not run.
 
-**Why it is open.** No fix was tried. One could keep room for that share too, which would make jobs and loads wait sooner on every small cluster.
-Or a rebuild could delete other spares, which needs an exception to the rule that no wanted copy is deleted. Neither is a small change, and nothing is lost meanwhile.
+**Fix.** If L of M machines or racks may be lost, an epoch with c copies loses C(L,c)/C(M,c) of its segments. That room is now kept for every epoch: 42% of an epoch's size on four
+machines, 12.5% on six, and nothing to speak of on 100. A rebuild could instead have deleted other spares, which needs an exception to the rule that no wanted copy is deleted.
 
-**Test.** `test_a_full_cluster_rebuilds_epochs_that_have_lost_their_spares_too` in `tests/open/test_open_room.py` is expected to fail.
+**Test.** `test_a_full_cluster_rebuilds_epochs_that_have_lost_their_spares_too` in `tests/faults/test_room_for_rebuilds.py`.

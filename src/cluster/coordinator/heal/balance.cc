@@ -9,13 +9,11 @@
 #include <string_view>
 #include <utility>
 
+#include "cluster/coordinator/membership/exposure.h"
 #include "cluster/protocol/limits.h"
 
 namespace eshuf {
 namespace {
-
-// For uneven placement, for a rebuild's runs, and for epochs that the healer has not seen yet.
-constexpr double kRebuildSlack = 1.25;
 
 // A machine or rack with so many times the disk of all smaller ones together is not made up for by
 // them.
@@ -106,6 +104,12 @@ std::vector<uint64_t> FairShares(std::span<const WorkerSpace> workers) {
     left -= shares[index];
   }
   return shares;
+}
+
+double ExposureOfSpared(const Roster& roster, uint32_t copies) {
+  const uint32_t domains = CountFailureDomains(roster);
+  const double lost = ShareLost(domains, copies, copies);
+  return lost == 0 ? 0 : lost / ShareLost(domains, copies, 1) / copies;
 }
 
 RoomKept RoomToKeepFree(const Roster& roster, uint64_t bytes,

@@ -32,6 +32,10 @@ std::vector<uint64_t> FairShares(std::span<const WorkerSpace> workers);
 // and a job is quickest if they are at their homes.
 enum class Moves : uint8_t { kNone, kWithinSets, kAllButHomes, kAll };
 
+// A byte on disk of an epoch with all its `copies` needs as much room for rebuilds as so many bytes
+// that have only one copy.
+double ExposureOfSpared(const Roster& roster, uint32_t copies);
+
 // What must stay free, so that the others can take what the `losses` largest or fullest machines
 // or racks have of `bytes` that have only one copy. `stored` says where those lie, as far as that
 // is known.

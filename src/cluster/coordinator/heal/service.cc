@@ -315,6 +315,7 @@ class Rounds {
     uint64_t largest_lost = 0;
     uint64_t bytes_without_spare = 0;
     std::map<WorkerId, uint64_t> stored_without_spare;
+    const double exposure = ExposureOfSpared(*roster_, coordinator_->options.copies);
     bool copying_datasets = false;
     for (const auto& [holding, finding] : agenda_->all()) {
       if (holding.kind != Holding::kEpoch) {
@@ -324,9 +325,12 @@ class Rounds {
       bytes_lost += finding.left.bytes_lost;
       largest_lost = std::max(largest_lost, finding.left.largest_lost);
       bytes_without_spare += finding.listed.bytes_without_spare;
-      if (finding.listed.bytes_without_spare > 0) {
-        for (const auto& [worker, bytes] : finding.stored_bytes)
+      for (const auto& [worker, bytes] : finding.stored_bytes) {
+        if (finding.listed.bytes_without_spare > 0) {
           stored_without_spare[worker] += bytes;
+        } else {
+          bytes_without_spare += static_cast<uint64_t>(static_cast<double>(bytes) * exposure);
+        }
       }
       const bool is_due = !finding.rebuild.at || finding.rebuild.IsDue(host_->Now());
       if (has_lost(finding) && is_due && !copying_datasets &&

@@ -10,6 +10,7 @@
 
 #include "cluster/coordinator/driver/replicator.h"
 #include "cluster/coordinator/driver/sizing.h"
+#include "cluster/coordinator/membership/exposure.h"
 #include "runtime/base/bytes.h"
 
 namespace eshuf {
@@ -218,6 +219,13 @@ bool IsLarge(const Capacity& capacity, uint64_t bytes) {
 
 uint64_t PeakDiskBytes(const pb::JobRecord& job, uint32_t copies) {
   return (copies + 1) * (BytesAsStored(job) + (job.records() * kRunBytesForEachRecord));
+}
+
+uint64_t DiskBytesToStart(const pb::JobRecord& job, const Roster& roster, uint32_t losses) {
+  const double room = RoomToRebuild(CountFailureDomains(roster), losses, job.copies());
+  const double beyond_runs = std::max(0.0, room - 1) * static_cast<double>(PeakDiskBytes(job, 0));
+  return PeakDiskBytes(job, roster.CopiesPossible(job.copies())) +
+         static_cast<uint64_t>(beyond_runs);
 }
 
 uint64_t InputDiskBytes(std::span<const StoredDataset> inputs, uint32_t copies) {

@@ -56,6 +56,10 @@ bool IsLarge(const Capacity& capacity, uint64_t bytes);
 // The disk space that a job takes at its peak: its copies, and the runs that they are made from.
 uint64_t PeakDiskBytes(const pb::JobRecord& job, uint32_t copies);
 
+// The free space that a job needs to start. That is its peak, or if it is more, its copies and the
+// room to rebuild its epoch after `losses` machines or racks are lost.
+uint64_t DiskBytesToStart(const pb::JobRecord& job, const Roster& roster, uint32_t losses);
+
 // The disk space that a job's datasets take. It cannot be freed while the job needs them.
 uint64_t InputDiskBytes(std::span<const StoredDataset> inputs, uint32_t copies);
 

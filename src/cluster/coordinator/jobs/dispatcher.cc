@@ -144,7 +144,8 @@ Task<std::optional<StoredJob>> Dispatcher::Submit(JobRequest request, const pb::
   co_await coordinator_->fleet.roster.Settled();
   job.set_large(IsLarge(capacity(), std::max(job.input_bytes(), BytesAsStored(job))));
   if (job.large()) co_await board_->Refresh();
-  job.set_disk_bytes(PeakDiskBytes(job, coordinator_->fleet.roster.CopiesPossible(job.copies())));
+  job.set_disk_bytes(
+      DiskBytesToStart(job, coordinator_->fleet.roster, coordinator_->options.copies));
   // A refusal is final, so it must not rest on heartbeats from before the request.
   if (CanNeverFit(job, request.inputs)) co_await coordinator_->host.Sleep(kSpaceShownWithin);
   CheckRoom(job, request.inputs, team);

@@ -1,8 +1,8 @@
-"""Open bugs of the room that is kept for rebuilds, on disks of the size that the manual advises."""
+"""The room that is kept for rebuilds, on disks of the size that the manual advises."""
 
 import itertools
 
-from open_bugs import open_bug, state_of, the_bug, within
+from open_bugs import state_of, within
 from small_disks import cluster_on_small_disks  # noqa: F401
 
 from harness import wait_until
@@ -28,11 +28,9 @@ def assert_rebuilt_after_the_worst_two_losses(cluster):
     left = min(choices, key=lambda workers: len(cluster.segments_on(*workers)))
     for worker in set(cluster.workers) - set(left):
         worker.kill()
-    with the_bug():
-        assert within(60, lambda: segments <= cluster.segments_on(*left))
+    assert within(60, lambda: segments <= cluster.segments_on(*left))
 
 
-@open_bug("only the reserve is kept for segments that lose their spares too", strict=False)
 def test_a_full_cluster_rebuilds_epochs_that_have_lost_their_spares_too(cluster):
     cluster.add_workers(4, megabytes=320, memory_megabytes=32)
     cluster.load("data", 20)
@@ -42,9 +40,14 @@ def test_a_full_cluster_rebuilds_epochs_that_have_lost_their_spares_too(cluster)
     assert_rebuilt_after_the_worst_two_losses(cluster)
 
 
-@open_bug("a job is admitted without the room to rebuild its own epoch", strict=False)
-def test_a_large_epoch_without_spares_waits_or_can_be_rebuilt(cluster):
+def test_the_largest_epoch_without_spares_that_is_admitted_can_be_rebuilt(cluster):
+    def is_admitted(repeat):
+        flags = "--seed=1", "--no-spare", f"--repeat={repeat}"
+        answer = cluster.attempt("submit", "data", *flags)
+        assert answer.returncode == 0 or "can never fit" in answer.stderr
+        return answer.returncode == 0 and commits(cluster, *flags)
+
     cluster.add_workers(3, megabytes=320, memory_megabytes=32)
     cluster.load("data", 20)
-    if commits(cluster, "--seed=1", "--no-spare", "--repeat=14"):
-        assert_rebuilt_after_the_worst_two_losses(cluster)
+    assert any(map(is_admitted, range(14, 7, -1)))
+    assert_rebuilt_after_the_worst_two_losses(cluster)
