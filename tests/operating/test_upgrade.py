@@ -63,7 +63,7 @@ def test_a_coordinator_of_an_earlier_release_is_kept_off_the_board(start_cluster
 
     first = cluster.shuffle("data", "--seed=1", "--keep-last=1")
     listed = call("kv/range", key=keys, range_end=keys + b"g")["kvs"]
-    assert [b64decode(each["value"]) for each in listed if "lease" not in each] == [b"\x08\x02"]
+    assert [b64decode(each["value"]) for each in listed if "lease" not in each] == [b"\x08\x03"]
     call("kv/put", key=keys + b"%016d" % 1, value=b"\x08\x01")
     cluster.shuffle("data", "--seed=1", "--keep-last=1", "--epoch=1")
     wait_until(lambda: cluster.attempt("status", first).returncode, "the janitor removes it")

@@ -23,8 +23,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, coordinators, etcd, local, named_ho
 
 namespace {
 
-// Version 2 has the same fields. It keeps the etcd and the coordinator of 0.4.0 off the folder.
-constexpr int kSettingsVersion = 2;
+// All versions have the same fields. Each keeps earlier releases' processes off the folder.
+constexpr int kSettingsVersion = 3;
 constexpr std::string_view kSettingsFile = "settings.json";
 constexpr const char* kFirstNamePrefix = "first_name_prefix";
 constexpr const char* kMachineIsGiven = "machine_is_given";
@@ -95,7 +95,7 @@ std::optional<Settings> LaunchFolder::FindSettings() const {
   if (!fs::exists(file)) return std::nullopt;
   try {
     const auto stored = nlohmann::json::parse(ReadSmallFile(file));
-    if (stored.at("version") != 1 && stored.at("version") != kSettingsVersion) {
+    if (stored.at("version").get<int>() > kSettingsVersion) {
       throw Error(ErrorKind::kInvalid, "{} was written by another version of eshuf", file.string());
     }
     auto settings = stored.get<Settings>();

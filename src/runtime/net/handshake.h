@@ -16,7 +16,7 @@
 namespace eshuf {
 
 // Raise it when processes can no longer work with those of the last release. 0.1.0 had 1.
-inline constexpr uint32_t kProtocolVersion = 6;
+inline constexpr uint32_t kProtocolVersion = 7;
 
 // HTTP requests and answers of this type name the version in this header.
 inline constexpr std::string_view kProtobufType = "application/x-protobuf";

@@ -35,9 +35,13 @@ inline uint32_t VersionFor(const pb::DatasetRecord& dataset) {
   if (dataset.withheld()) return 5;
   return dataset.header_apart() ? 3 : 1;
 }
-// Coordinators up to 0.4.0 wrote version 1. They cannot read a board that has version 2, and so
-// neither take jobs nor remove anything by their old rules.
-inline uint32_t VersionFor(const pb::CoordinatorRecord& one) { return one.version() == 1 ? 1 : 2; }
+// Coordinators up to 0.5.0 wrote earlier versions. They cannot read a board that has this one, and
+// so neither take jobs nor remove anything by their old rules.
+inline constexpr uint32_t kCoordinatorVersion = 3;
+inline uint32_t VersionFor(const pb::CoordinatorRecord& one) {
+  const bool is_earlier = one.version() != 0 && one.version() < kCoordinatorVersion;
+  return is_earlier ? one.version() : kCoordinatorVersion;
+}
 uint32_t VersionFor(const auto& /*record*/) { return 1; }
 
 // Few enough changes for one transaction.

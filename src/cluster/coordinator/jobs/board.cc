@@ -41,7 +41,7 @@ void Board::Show(const MetaListing& listing) {
       jobs[JobId(StoredId(entry.key))] = Decode<pb::JobRecord>(entry).record;
     } else if (entry.key.starts_with(keys::kCoordinators)) {
       const auto coordinator = Decode<pb::CoordinatorRecord>(entry);
-      if (coordinator->version() > 1 && coordinator->incarnation() != 0)
+      if (coordinator->version() == kCoordinatorVersion && coordinator->incarnation() != 0)
         coordinators[StoredId(entry.key)] = coordinator;
     } else if (entry.key.starts_with(keys::kDraining)) {
       draining.insert(entry.key.substr(keys::kDraining.size()));
