@@ -2,6 +2,7 @@
 
 import hashlib
 import itertools
+import json
 import math
 import zlib
 from dataclasses import dataclass, field
@@ -41,7 +42,11 @@ def repeats_for(weights, sizes, size=None):
 def holdout_draws(records, holdout_by):
     if holdout_by == "position":
         return draws("eshuf-holdout-1", range(len(records)))
-    return draws("eshuf-holdout-2", (len(each) * 2**32 + zlib.crc32(each) for each in records))
+    label = "eshuf-holdout-2"
+    if holdout_by.startswith("column:"):
+        label, name = "eshuf-holdout-3", holdout_by.removeprefix("column:")
+        records = [str(json.loads(each)[name]).encode() for each in records]
+    return draws(label, (len(each) * 2**32 + zlib.crc32(each) for each in records))
 
 
 def appearances(

@@ -34,6 +34,7 @@ TEXT += [b"\n", b"a long record " * 6000 + b"\n"]
 # From 0.3.0 on.
 DOCUMENTS = [b"document %d %s\n" % (number, b"z" * (number % 50)) for number in range(400)]
 HOLDOUT = ["--holdout=0.2", "--holdout-by=content"]
+ROW_HOLDOUT = ["--holdout=0.2", "--holdout-by=content:unchecked"]  # The rows have decimals.
 MIXTURE = ["--seed=stored", "--repeat=0.5", "--consumed=0.25", *HOLDOUT]
 
 # From format 5 on. Datasets name their files here, so this is fixed too, and guarded as the ports.
@@ -222,7 +223,7 @@ def fill_with_parquet(cluster, folder):
     order = ["--seed", SEED, "--shards=2"]
     names = {
         "job": cluster.shuffle("first", "second", *order),
-        "holdout_job": cluster.shuffle("first", "second", *order, *HOLDOUT),
+        "holdout_job": cluster.shuffle("first", "second", *order, *ROW_HOLDOUT),
     }
     for job in names.values():
         cluster.run("wait", job, "--all-copies")

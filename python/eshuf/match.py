@@ -24,6 +24,8 @@ _KEEPING = frozenset({"keep_last", "expire_after_seconds", "spare"})  # These ch
 
 def request_key(fields: Fields, without: frozenset[str] = _KEEPING | {"shards"}) -> str:
     request = {name: fields[name] for name in fields.keys() - without}
+    if request.get("holdout_by") == "content:unchecked":  # A run may add that as it resumes.
+        request["holdout_by"] = "content"
     return hashlib.sha256(json.dumps(request, sort_keys=True).encode()).hexdigest()
 
 

@@ -4,7 +4,6 @@
 
 #include "records/format/tokens.h"
 #include "records/input/holdout.h"
-#include "records/input/key_ledger.h"
 #include "records/input/recipe_inputs.h"
 #include "records/order/appearances.h"
 #include "records/order/exclusions.h"
@@ -22,8 +21,8 @@ Mixer::Mixer(MixRequest request, std::span<const std::string> names, const Input
   for (const pb::InputFile& file : inputs.files) sources_[file.source()].file_bytes += file.size();
   CountSizeInBytes(request_, TokenBytesOf(inputs.format));
   CheckMixRequest(request_, sizes_);
-  if (!request_.after && BeginsHoldoutByContent(request_, sizes_)) RequireContentOnly(format_);
   if (request_.recipe) RequireFormat(inputs.format, *request_.recipe);
+  if (!request_.after) CheckHoldout(request_, sizes_, format_);
   if (request_.weights.empty() && !request_.NeedsFingerprints())
     mix_ = ResolveMixture(request_, sizes_, epoch_);
 }
@@ -43,7 +42,7 @@ void Mixer::Settle() {
   for (size_t index = 0; index < sources_.size(); ++index) {
     sizes_[index].fingerprint = sources_[index].whole.Fingerprint();
   }
-  if (BeginsHoldoutByContent(request_, sizes_)) RequireContentOnly(format_);
+  CheckHoldout(request_, sizes_, format_);
   mix_ = ResolveMixture(request_, sizes_, epoch_);
   const NumberSets long_lists = AddExclusions(request_, sizes_, mix_);
   excluded_ = ExcludedOf(mix_, long_lists);
@@ -52,7 +51,7 @@ void Mixer::Settle() {
 }
 
 void Mixer::Number() {
-  rules_ = MakeMixRules(mix_, seed_, epoch_, HasKeys(format_));
+  rules_ = MixRulesFor(mix_, seed_, epoch_, format_);
   uint64_t added = 0;
   for (size_t index = 0; const pb::Mixture::Source& source : mix_.sources()) {
     sources_[index++].numbers_added = added;
@@ -107,6 +106,7 @@ void Mixer::Take(size_t source, uint64_t source_first_number, SourceBlock& block
     read.AddHashed(record.index, record.size, hash);
     if (record.count > 0) counter.AddTo(taken, record, hash);
   });
+  if (const auto& keyless = counter.keyless()) RefuseKeyless(*keyless, sizes_[source].name);
   block.held_out = counter.TakeHeldOut();
   const std::scoped_lock lock(mutex_);
   sources_[source].taken.Merge(taken);

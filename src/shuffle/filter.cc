@@ -4,6 +4,7 @@
 #include <array>
 #include <numeric>
 
+#include "records/order/contents.h"
 #include "records/order/job_key.h"
 #include "runtime/base/memory.h"
 
@@ -97,7 +98,8 @@ void KeepNotGiven(const pb::MixRules& mix, const SourcePlace& place, uint64_t ap
   Sift(chosen, stays, [](uint64_t value) { return value != 0; });
 }
 
-// Reads only the records that are still chosen.
+// Reads only the records that are still chosen. One without a key may fall on either side, since an
+// AppearanceCounter refuses the epoch unless that record is left out anyway.
 void KeepByContent(const pb::MixRules& mix, const SourceBlock& block, std::span<uint8_t> chosen) {
   if (!block.held_out.empty()) {
     const bool only = mix.only_holdout();
@@ -106,11 +108,12 @@ void KeepByContent(const pb::MixRules& mix, const SourceBlock& block, std::span<
     return;
   }
   Draws draws(mix);
+  ContentReader reader(mix, block.place);
   const std::span<const uint32_t> sizes = block.records.sizes;
   const char* record = block.records.bytes.data();
   const auto contents = [&](size_t done, std::span<uint64_t> values) {
     for (uint64_t& value : values) {
-      value = chosen[done] == 0 ? 0 : ContentOf({record, sizes[done]}, block.place.coded);
+      value = chosen[done] == 0 ? 0 : reader.Read({record, sizes[done]}).value_or(0);
       record += sizes[done++];
     }
     draws.ForContent(values);

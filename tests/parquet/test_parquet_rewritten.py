@@ -1,6 +1,5 @@
 """Parquet that several tools have written."""
 
-import decimal
 import json
 
 import pytest
@@ -38,21 +37,6 @@ def test_a_run_that_has_held_out_beside_row_numbers_may_go_on(cluster, name, tmp
     after = "--seed=1", "--epoch=1", "--after", cluster.shuffle("--recipe", tmp_path / "recipe")
     local = cluster.json("shuffle", source, "-o", tmp_path / "out", *after)
     assert local["records"] == cluster.json("status", cluster.shuffle(name, *after))["records"]
-
-
-@open_bug("the holdout goes by the physical types, which writers choose differently")
-@pytest.mark.parametrize("option", ["store_decimal_as_integer", "use_deprecated_int96_timestamps"])
-def test_a_holdout_by_content_outlasts_another_writer(eshuf, tmp_path, option):
-    prices = pa.array(map(decimal.Decimal, range(500)), pa.decimal128(10, 2))
-    table = pa.table({"price": prices, "at": pa.array(range(500), pa.timestamp("ns"))})
-    held = []
-    for value in False, True:
-        source = write(tmp_path / f"{value}.parquet", table, **{option: value})
-        assert pq.read_table(source) == table
-        eshuf.run("shuffle", source, "-o", tmp_path / str(value), *HOLDOUT)
-        held.append(set(read(shards_in(tmp_path / str(value)))["price"].to_pylist()))
-    with the_bug():
-        assert held[0] == held[1]
 
 
 def times(zone, nested=False):

@@ -5,7 +5,7 @@ from tables import SEED, needs_arrow, pa, read, shards_in, shuffled
 
 from eshuf import Client, open_folder
 from harness import BINARY
-from stored_cluster import FOLDER, HOLDOUT
+from stored_cluster import FOLDER, ROW_HOLDOUT
 
 pytestmark = needs_arrow
 
@@ -43,7 +43,7 @@ def test_rows_of_version_1_join_no_new_rows_and_have_no_holdout(stored, tmp_path
 def test_rows_of_version_2_join_new_rows_and_keep_their_holdout(stored, tmp_path):
     stored.up()
     stored.run("dataset", "add", "new", tmp_path / "inputs/part=1")
-    job = stored.shuffle("first", "new", "--seed", SEED, "--shards=2", *HOLDOUT)
+    job = stored.shuffle("first", "new", "--seed", SEED, "--shards=2", *ROW_HOLDOUT)
     assert stored.run("manifest", job) == stored.run("manifest", stored.names["holdout_job"])
     assert stored.json("status", job)["records"] < 40
 

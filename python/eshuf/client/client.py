@@ -9,7 +9,7 @@ import urllib.parse
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent import futures
 from functools import partial
-from typing import Any, Literal, TypedDict, Unpack
+from typing import Any, TypedDict, Unpack
 
 from eshuf.arguments import in_order, seed_text, whole_number
 from eshuf.client.phases import Mixtures, PhasedSeries
@@ -38,7 +38,7 @@ class JobOptions(TypedDict, total=False):
     records: int
     max_repeat: float | str
     holdout: float | str
-    holdout_by: Literal["content", "position"]
+    holdout_by: str  # "column:NAME", "content" or "position"
     only_holdout: bool
     consumed: Sequence[float | str]
     exclude: Excluded

@@ -89,7 +89,7 @@ class Series:
         return are_of_one_run(match, keys_of(self._request))
 
     def _holds_out_by_place(self) -> bool:
-        return bool(self._request.get("holdout")) and self._request.get("holdout_by") != "content"
+        return bool(self._request.get("holdout")) and self._request.get("holdout_by") == "position"
 
     def _recall(self, match: Match) -> None:
         """A noted dataset may have changed, unless its records are left out by their places."""

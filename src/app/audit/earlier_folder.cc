@@ -63,7 +63,7 @@ void TraceFolder(const Manifest& manifest, const Inputs& inputs, uint64_t memory
   std::list<Source> sources = ReadSources(inputs);
   Manifest listed = manifest;
   if (listed.mix.sources().empty()) ListFirstSources(sources, listed);
-  MixedEpoch mixed(listed, earlier.long_lists);
+  MixedEpoch mixed(listed, inputs.format, earlier.long_lists);
   for (pb::Mixture::Source& source : *listed.mix.mutable_sources()) {
     const auto same = std::ranges::find(sources, source.records(),
                                         [](const Source& each) { return each.digest.records; });

@@ -2,19 +2,18 @@
 
 #include <algorithm>
 
-#include "records/format/format_names.h"
-#include "records/input/key_ledger.h"
+#include "records/input/holdout.h"
 #include "records/order/exclusions.h"
 #include "runtime/base/error.h"
 #include "shuffle/twins.h"
 
 namespace eshuf {
 
-MixedEpoch::MixedEpoch(const Manifest& manifest, const NumberSets& long_lists)
+MixedEpoch::MixedEpoch(const Manifest& manifest, const pb::Format& format,
+                       const NumberSets& long_lists)
     : mix_(manifest.mix),
       excluded_(ExcludedOf(mix_, long_lists)),
-      rules_(MakeMixRules(mix_, manifest.seed, manifest.epoch,
-                          HasKeys(ParseFormatName(manifest.format)))),
+      rules_(MixRulesFor(mix_, manifest.seed, manifest.epoch, format)),
       job_key_(MakeJobKey(manifest.seed, manifest.epoch)),
       firsts_(FirstNumbers(mix_)),
       by_content_(rules_, {}) {
@@ -46,6 +45,15 @@ std::vector<uint32_t> MixedEpoch::Chosen(uint64_t first, uint32_t count) const {
   return chosen;
 }
 
+bool MixedEpoch::Admits(int source, uint64_t index, std::string_view record) {
+  const bool admitted = by_content_.Admits(index, record);
+  if (const auto& keyless = by_content_.keyless()) {
+    throw Error(ErrorKind::kInvalid, "record {} of source {} {}, so the epoch was not made of it",
+                keyless->index(), source + 1, keyless->lack());
+  }
+  return admitted;
+}
+
 // A sample with a new key no longer has the bytes that decided. If a stop gave its first
 // appearance, nothing else can speak for it.
 void MixedEpoch::AddStored(uint64_t number, std::string_view record) {
@@ -53,7 +61,7 @@ void MixedEpoch::AddStored(uint64_t number, std::string_view record) {
   const Appearance appearance = AppearanceOf(mix_, firsts_, number);
   bool admitted = false;
   if (appearance.earlier == 0 || rules_.renamed().empty()) {
-    admitted = by_content_.Admits(record);
+    admitted = Admits(appearance.source, appearance.index, record);
   } else {
     CounterAt(appearance.source, 0).FindGiven(appearance.index, 0, {&admitted, 1});
   }
@@ -69,7 +77,7 @@ void MixedEpoch::AddInput(std::string_view record) {
   if (index_ == 0) counter_ = std::make_unique<AppearanceCounter>(CounterAt(source_, 0));
   if (index_ % counts_.size() == 0) counter_->CountNext(counts_);
   uint64_t count = counts_.at(index_ % counts_.size());
-  if (count > 0 && !by_content_.Admits(record)) count = 0;
+  if (count > 0 && !Admits(source_, index_, record)) count = 0;
   if (count > 0 && admitted_) admitted_->Set(firsts_[source_] + index_);
   for (uint64_t earlier = 0; earlier < count; ++earlier) {
     bool given = false;

@@ -11,6 +11,7 @@
 
 #include "app/audit/audit_digest.h"
 #include "app/audit/scratch_flags.h"
+#include "records/format/format.pb.h"
 #include "records/format/manifest.h"
 #include "records/order/appearances.h"
 
@@ -18,8 +19,8 @@ namespace eshuf {
 
 class MixedEpoch {
  public:
-  // The manifest has a mixture. Throws as ExcludedOf does.
-  MixedEpoch(const Manifest& manifest, const NumberSets& long_lists);
+  // The manifest has a mixture. Throws as ExcludedOf and MixRulesFor do.
+  MixedEpoch(const Manifest& manifest, const pb::Format& format, const NumberSets& long_lists);
   MixedEpoch(const MixedEpoch&) = delete;
   MixedEpoch& operator=(const MixedEpoch&) = delete;
 
@@ -41,6 +42,7 @@ class MixedEpoch {
 
  private:
   [[nodiscard]] AppearanceCounter CounterAt(int source, uint64_t index) const;
+  bool Admits(int source, uint64_t index, std::string_view record);
   [[nodiscard]] std::string Renamed(uint64_t number, std::string_view record) const;
 
   pb::Mixture mix_;

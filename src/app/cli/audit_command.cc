@@ -58,11 +58,11 @@ void ReadWithProgress(std::string_view label, const Manifest& manifest, const Re
 }
 
 // Null without a mixture.
-std::unique_ptr<MixedEpoch> MixedEpochOf(const AuditArguments& arguments,
-                                         const Manifest& manifest) {
+std::unique_ptr<MixedEpoch> MixedEpochOf(const AuditArguments& arguments, const Manifest& manifest,
+                                         const Inputs& inputs) {
   return manifest.mix.sources().empty()
              ? nullptr
-             : std::make_unique<MixedEpoch>(manifest, arguments.long_lists);
+             : std::make_unique<MixedEpoch>(manifest, inputs.format, arguments.long_lists);
 }
 
 AuditDigest ReadInputs(const Inputs& inputs, const Manifest& manifest, MixedEpoch* mixed) {
@@ -144,7 +144,7 @@ void AuditEpoch(const AuditArguments& arguments, const Manifest& manifest, const
 
 bool Explains(const AuditArguments& arguments, const Inputs& inputs, const Manifest& manifest,
               const RecordSource& output) {
-  const auto mixed = MixedEpochOf(arguments, manifest);
+  const auto mixed = MixedEpochOf(arguments, manifest, inputs);
   const AuditDigest input = ReadInputs(inputs, manifest, mixed.get());
   Audit audit(MakeJobKey(manifest.seed, manifest.epoch), manifest.records, mixed.get());
   ReadWithProgress("comparing keys", manifest, output, std::bind_front(&Audit::Add, &audit));
@@ -162,7 +162,7 @@ void AuditAgainstInputs(const AuditArguments& arguments, const Manifest& manifes
   if (inputs.namesakes_apart && !Explains(arguments, inputs, manifest, output)) {
     CountNamesakesWithinSources(inputs);
   }
-  const auto mixed = MixedEpochOf(arguments, manifest);
+  const auto mixed = MixedEpochOf(arguments, manifest, inputs);
   AuditEpoch(arguments, manifest, mixed.get(), ReadInputs(inputs, manifest, mixed.get()), output);
 }
 
@@ -189,7 +189,7 @@ void AuditStoredMixture(const AuditArguments& arguments, const Manifest& manifes
   for (const pb::Shard& shard : job.layout().epoch().shards()) {
     committed_crc = CombineCrc32(committed_crc, shard.crc(), shard.bytes());
   }
-  MixedEpoch mixed(manifest, arguments.long_lists);
+  MixedEpoch mixed(manifest, job.layout().epoch().format(), arguments.long_lists);
   if (manifest.mix.holdout_by_content()) {
     cluster.Run(ForEachJobRecord(job, std::bind_front(&MixedEpoch::AddStored, &mixed)));
   }

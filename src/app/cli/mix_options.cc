@@ -46,9 +46,9 @@ void AddMixOptions(CLI::App& command, MixRequest& request) {
                      "Leave out this fraction of each source, the same for every seed and epoch");
   command
       .add_option("--holdout-by", request.holdout_by,
-                  "With --holdout: by content, a record keeps its side when the data changes; by "
-                  "position, aligned files stay aligned")
-      ->type_name("content|position");
+                  "With --holdout: by a column, a record keeps its side while it keeps its key; by "
+                  "content, while it stays the same; by position, aligned files stay aligned")
+      ->type_name("column:NAME|content|position");
   command.add_flag("--only-holdout", request.only_holdout, "Take only the held-out records");
   AddList(command, "--consumed", request.consumed,
           "For each source, the sum of its repeats in earlier epochs, to go on from there");

@@ -72,17 +72,18 @@ void DecodeRecord(const Decompressor& decompressor, std::string_view coded, std:
   }
 }
 
+std::string_view CodedPieceAt(std::string_view coded, uint64_t size, uint64_t offset) {
+  if (!IsLongRecord(size)) return coded;
+  const std::string_view offsets = coded.substr(coded.size() - PieceOffsetsBytes(size))
+                                       .substr(offset / kPieceBytesMax * sizeof(uint32_t));
+  const auto begin = LoadAs<uint32_t>(offsets.data());
+  return coded.substr(begin, LoadAs<uint32_t>(offsets.data() + sizeof begin) - begin);
+}
+
 std::string DecodeWholeRecord(const Decompressor& decompressor, std::string_view coded) {
   std::string record(ReadCodedHead(coded).size, '\0');
-  if (!IsLongRecord(record.size())) {
-    DecodeRecord(decompressor, coded, record);
-    return record;
-  }
-  std::string_view offsets = coded.substr(coded.size() - PieceOffsetsBytes(record.size()));
   for (size_t done = 0; done < record.size(); done += kPieceBytesMax) {
-    const auto begin = LoadAs<uint32_t>(offsets.data());
-    offsets.remove_prefix(sizeof begin);
-    DecodeRecord(decompressor, coded.substr(begin, LoadAs<uint32_t>(offsets.data()) - begin),
+    DecodeRecord(decompressor, CodedPieceAt(coded, record.size(), done),
                  std::span(record).subspan(done, std::min(kPieceBytesMax, record.size() - done)));
   }
   return record;

@@ -53,6 +53,9 @@ void EncodeRecord(Compressor& compressor, std::string_view record,
 // the size of `into`, and the CRC of its head.
 void DecodeRecord(const Decompressor& decompressor, std::string_view coded, std::span<char> into);
 
+// What DecodeRecord takes for the piece that begins at this offset, in a record of this size.
+std::string_view CodedPieceAt(std::string_view coded, uint64_t size, uint64_t offset);
+
 // For a record of any size. Throws as DecodeRecord does.
 std::string DecodeWholeRecord(const Decompressor& decompressor, std::string_view coded);
 

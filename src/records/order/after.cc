@@ -100,7 +100,7 @@ std::list<Source> LeftBy(const EarlierEpoch& earlier) {
 void KeepHoldout(const EarlierEpoch& earlier, pb::Mixture& mix) {
   const pb::Mixture& before = earlier.recipe.mix;
   const auto holdout_of = [](const pb::Mixture& any) {
-    return std::tuple(any.holdout(), any.holdout_by_content(), any.only_holdout());
+    return std::tuple(any.holdout(), HoldoutByOf(any), any.only_holdout());
   };
   if (!HoldsOut(before)) return;
   if (HoldsOut(mix) && holdout_of(mix) != holdout_of(before)) {
@@ -108,7 +108,7 @@ void KeepHoldout(const EarlierEpoch& earlier, pb::Mixture& mix) {
                 "an epoch after {} keeps that one's holdout. Give the same, or none", earlier.job);
   }
   mix.set_holdout(before.holdout());
-  mix.set_holdout_by_content(before.holdout_by_content());
+  SetHoldoutBy(HoldoutByOf(before), mix);
   mix.set_only_holdout(before.only_holdout());
 }
 

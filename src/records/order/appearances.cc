@@ -20,7 +20,7 @@ uint64_t PointsBefore(uint64_t bound, uint64_t draw) {
 }  // namespace
 
 AppearanceCounter::AppearanceCounter(const pb::MixRules& rules, const SourcePlace& place)
-    : rules_(&rules), next_(place), draws_(rules) {
+    : rules_(&rules), next_(place), draws_(rules), contents_(rules, place) {
   for (const pb::Stop* stop : place.stops) {
     KeyCipher& cipher = stop_ciphers_.emplace_back(MakeJobKey(rules.seed(), stop->epoch()));
     last_keys_.push_back(cipher.KeyOf(stop->last_number()));
@@ -93,12 +93,17 @@ void AppearanceCounter::TakeAwayGiven(uint64_t first_index, std::span<uint64_t> 
   }
 }
 
-void AppearanceCounter::HoldOutByContent(const char* bytes, std::span<const uint32_t> sizes,
+void AppearanceCounter::HoldOutByContent(uint64_t first_index, const char* bytes,
+                                         std::span<const uint32_t> sizes,
                                          std::span<uint64_t> counts) {
   if (!rules_->holdout_by_content()) return;
   std::array<uint64_t, Draws::kBatch> draws;
   for (size_t i = 0; i < sizes.size(); bytes += sizes[i++]) {
-    draws[i] = counts[i] == 0 ? 0 : ContentOf({bytes, sizes[i]}, next_.coded);
+    const std::optional<uint64_t> content = counts[i] == 0 ? 0 : contents_.Read({bytes, sizes[i]});
+    draws[i] = content.value_or(0);
+    if (content || keyless_) continue;
+    keyless_.emplace().set_index(first_index + i);
+    keyless_->set_lack(contents_.Lack());
   }
   draws_.ForContent(std::span(draws).first(sizes.size()));
   HoldOut(*rules_, std::span(draws).first(sizes.size()), counts);
@@ -109,11 +114,11 @@ void AppearanceCounter::HoldOutByContent(const char* bytes, std::span<const uint
   }
 }
 
-bool AppearanceCounter::Admits(std::string_view record) {
+bool AppearanceCounter::Admits(uint64_t index, std::string_view record) {
   const auto size = static_cast<uint32_t>(record.size());
   uint64_t count = 1;
   held_out_.clear();
-  HoldOutByContent(record.data(), {&size, 1}, {&count, 1});
+  HoldOutByContent(index, record.data(), {&size, 1}, {&count, 1});
   return count != 0;
 }
 

@@ -6,9 +6,11 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
+#include "records/order/contents.h"
 #include "records/order/digest.h"
 #include "records/order/mixture.h"
 
@@ -34,8 +36,12 @@ class AppearanceCounter {
   // For at most Draws::kBatch records, whether a stop has given their appearance of this rank.
   void FindGiven(uint64_t first_index, uint64_t rank, std::span<bool> given);
 
-  // False if a holdout by content leaves out this record.
-  bool Admits(std::string_view record);
+  // False if a holdout by content leaves out this record, which has this index in its source.
+  bool Admits(uint64_t index, std::string_view record);
+
+  // The first record that would have appeared, and had no key. The caller must then refuse the
+  // epoch, since the counts mean nothing.
+  [[nodiscard]] const std::optional<pb::KeylessRecord>& keyless() const { return keyless_; }
 
   // Calls `visit` with a CountedRecord for each of the next records, which have these sizes.
   // Without their `bytes`, the caller must ask Admits.
@@ -47,7 +53,8 @@ class AppearanceCounter {
       const size_t batch = std::min(sizes.size(), counts.size());
       const uint64_t first_index = next_.first_index;
       CountNext(std::span(counts).first(batch));
-      if (bytes != nullptr) HoldOutByContent(bytes + offset, sizes.first(batch), counts);
+      if (bytes != nullptr)
+        HoldOutByContent(first_index, bytes + offset, sizes.first(batch), counts);
       TakeAwayGiven(first_index, std::span(counts).first(batch), ranks);
       for (size_t i = 0; i < batch; offset += sizes[i++]) {
         visit(CountedRecord{first_index + i, offset, sizes[i], counts[i], ranks[i]});
@@ -68,7 +75,7 @@ class AppearanceCounter {
 
  private:
   // For records of these sizes that lie end to end. Only those with a count are read.
-  void HoldOutByContent(const char* bytes, std::span<const uint32_t> sizes,
+  void HoldOutByContent(uint64_t first_index, const char* bytes, std::span<const uint32_t> sizes,
                         std::span<uint64_t> counts);
 
   void TakeAwayGiven(uint64_t first_index, std::span<uint64_t> counts, std::span<uint64_t> ranks);
@@ -76,6 +83,8 @@ class AppearanceCounter {
   const pb::MixRules* rules_;
   SourcePlace next_;
   Draws draws_;
+  ContentReader contents_;
+  std::optional<pb::KeylessRecord> keyless_;
   std::vector<KeyCipher> stop_ciphers_;
   std::vector<RecordKey> last_keys_;  // Of each stop.
   std::vector<bool> held_out_;

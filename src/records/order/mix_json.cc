@@ -102,10 +102,11 @@ std::string SourcesJson(const google::protobuf::RepeatedPtrField<pb::Mixture::So
 
 // What eshuf 0.2.0 could make keeps its manifest, so later fields appear only where they are used.
 std::string MixJson(const pb::Mixture& mix) {
-  std::string json = fmt::format(
-      R"({{"name": "{}", "holdout": {}, {}"only_holdout": {}, "sources": {})", kMixName,
-      BillionthsText(mix.holdout()), mix.holdout_by_content() ? R"("holdout_by": "content", )" : "",
-      mix.only_holdout(), SourcesJson(mix.sources()));
+  const std::string by = fmt::format(R"("holdout_by": {}, )", Json(HoldoutByOf(mix)).dump());
+  std::string json =
+      fmt::format(R"({{"name": "{}", "holdout": {}, {}"only_holdout": {}, "sources": {})", kMixName,
+                  BillionthsText(mix.holdout()), mix.holdout_by_content() ? by : "",
+                  mix.only_holdout(), SourcesJson(mix.sources()));
   if (!mix.resting().empty()) json += ", \"resting\": " + SourcesJson(mix.resting());
   return json + '}';
 }
@@ -132,7 +133,9 @@ pb::Mixture ParseMix(const Json& json) {
   pb::Mixture mix;
   mix.set_holdout(BillionthsAt(json, "holdout"));
   mix.set_only_holdout(json.at("only_holdout"));
-  mix.set_holdout_by_content(json.value("holdout_by", "") == "content");
+  if (const std::string by = json.value("holdout_by", "position"); !SetHoldoutBy(by, mix)) {
+    throw Error(ErrorKind::kInvalid, "a holdout by {:.200} needs a newer eshuf", by);
+  }
   for (const Json& listed : json.at("sources")) {
     const pb::Mixture::Source& source = *mix.add_sources() = ParseSource(listed);
     if (source.has_start() != HasStarts(mix)) {

@@ -35,7 +35,7 @@ nlohmann::json ReportSources(const pb::Mixture& mix, uint64_t epoch,
   if (token_bytes > 0) report["tokens"] = bytes / token_bytes;
   if (HoldsOut(mix)) {
     report.update({{"holdout", FromBillionths(mix.holdout())},
-                   {"holdout_by", mix.holdout_by_content() ? "content" : "position"},
+                   {"holdout_by", HoldoutByOf(mix)},
                    {"only_holdout", mix.only_holdout()}});
   }
   return report;

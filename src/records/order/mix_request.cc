@@ -179,11 +179,15 @@ const std::string& NameInRun(const MixSource& source) {
   return source.short_name.empty() ? source.name : source.short_name;
 }
 
+std::string HoldoutAskedBy(const MixRequest& request) {
+  return request.holdout_by == kUncheckedContent ? "content" : request.holdout_by.value_or("");
+}
+
 pb::Mixture AskedFor(const MixRequest& request, std::span<const MixSource> sources) {
   pb::Mixture mix;
   if (request.holdout) mix.set_holdout(ParseBillionths(*request.holdout, "the holdout"));
   mix.set_only_holdout(request.only_holdout);
-  mix.set_holdout_by_content(mix.holdout() > 0 && request.holdout_by == "content");
+  if (mix.holdout() > 0) SetHoldoutBy(HoldoutAskedBy(request), mix);
   for (size_t index = 0; const uint64_t repeat : RepeatsOf(request, sources)) {
     pb::Mixture::Source& source = *mix.add_sources();
     source.set_name(NameInRun(sources[index]));
@@ -310,8 +314,8 @@ void RequireListsOf(const pb::Mixture& recipe, const std::vector<NumberSet>& own
 }  // namespace
 
 bool BeginsHoldoutByContent(const MixRequest& request, std::span<const MixSource> sources) {
-  if (!request.after || !request.after->recipe.mix.holdout_by_content())
-    return request.holdout_by == "content";
+  if (!request.after || HoldoutByOf(request.after->recipe.mix) != "content")
+    return HoldoutAskedBy(request) == "content";
   const pb::Mixture& before = request.after->recipe.mix;
   std::set<uint64_t> known;
   for (const auto* listed : {&before.sources(), &before.resting()}) {
@@ -338,12 +342,13 @@ void CheckMixRequest(const MixRequest& request, std::span<const MixSource> sourc
   refuse_if(holdout >= kBillion,
             "the holdout is a fraction, such as 0.01, and must be less than 1");
   refuse_if(request.holdout_by && !request.holdout, "holdout-by needs a holdout fraction");
+  pb::Mixture unused;
   refuse_if(
-      (holdout > 0 || request.holdout_by) && request.holdout_by != "content" &&
-          request.holdout_by != "position",
-      "a holdout needs --holdout-by (holdout_by in HTTP and Python). With `content`, a record "
-      "stays on its side when the data changes. `position` keeps aligned files aligned, and "
-      "holds out what eshuf 0.2.0 did");
+      (holdout > 0 || request.holdout_by) && !SetHoldoutBy(HoldoutAskedBy(request), unused),
+      "a holdout needs --holdout-by (holdout_by in HTTP and Python). With `column:NAME`, a record "
+      "stays on its side while it keeps its key in that column of Parquet or JSON lines. With "
+      "`content`, it stays there while other records change. `position` keeps aligned files "
+      "aligned, and holds out what eshuf 0.2.0 did");
   for (const std::string& text : request.consumed) ParseBillionths(text, "consumed");
   if (!request.consumed.empty()) ValuePlaces(sources, request.consumed.size(), "consumed");
   for (const std::string& text : request.repeats) ParseRepeat(text, "a repeat");

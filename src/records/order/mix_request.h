@@ -17,6 +17,9 @@
 
 namespace eshuf {
 
+// As `holdout_by`, the same as `content`, also for types that tools store in different ways.
+inline constexpr std::string_view kUncheckedContent = "content:unchecked";
+
 // Decimal numbers stay text, so that no rounding comes between the user and the result.
 struct MixRequest {
   std::vector<std::string> repeats;
@@ -77,8 +80,8 @@ std::string BillionthsText(__uint128_t billionths);
 // The reverse, which also takes "1e-5". `what` names the value in a refusal.
 uint64_t ParseBillionths(const std::string& text, std::string_view what);
 
-// Whether a source is held out by content for the first time in its run, as the request says or as
-// it inherits. A recipe does not count.
+// Whether a source is held out by all its content for the first time in its run, as the request
+// says or as it inherits. A recipe does not count.
 bool BeginsHoldoutByContent(const MixRequest& request, std::span<const MixSource> sources);
 
 }  // namespace eshuf

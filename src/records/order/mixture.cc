@@ -1,5 +1,7 @@
 #include "records/order/mixture.h"
 
+#include <google/protobuf/stubs/common.h>
+
 #include <algorithm>
 #include <cmath>
 #include <numeric>
@@ -13,6 +15,10 @@ namespace {
 
 constexpr std::string_view kByPositionName = "eshuf-holdout-1";
 constexpr std::string_view kByContentName = "eshuf-holdout-2";
+constexpr std::string_view kByColumnName = "eshuf-holdout-3";
+
+constexpr std::string_view kColumnPrefix = "column:";
+constexpr size_t kColumnBytesMax = 1000;
 
 // A record's label has 48 bits for its number.
 constexpr uint64_t kNumbersMax = (uint64_t{1} << 48) - 1;
@@ -27,6 +33,11 @@ uint64_t NumbersOf(const pb::Mixture::Source& source) {
 void Draw(KeyCipher& cipher, std::span<uint64_t> draws) {
   cipher.ToKeyPrefixes(draws);
   for (uint64_t& draw : draws) draw = (static_cast<__uint128_t>(draw) * kBillion) >> 64;
+}
+
+std::string_view HoldoutNameOf(const pb::MixRules& rules) {
+  if (rules.has_holdout_key()) return kByColumnName;
+  return rules.holdout_by_content() ? kByContentName : kByPositionName;
 }
 
 void CheckStops(const pb::Mixture::Source& source) {
@@ -44,6 +55,21 @@ void CheckStops(const pb::Mixture::Source& source) {
 }
 
 }  // namespace
+
+std::string HoldoutByOf(const pb::Mixture& mix) {
+  if (!mix.holdout_column().empty()) return std::string(kColumnPrefix) + mix.holdout_column();
+  return mix.holdout_by_content() ? "content" : "position";
+}
+
+bool SetHoldoutBy(std::string_view text, pb::Mixture& mix) {
+  const std::string column(text.starts_with(kColumnPrefix) ? text.substr(kColumnPrefix.size())
+                                                           : "");
+  mix.set_holdout_by_content(text != "position");
+  mix.set_holdout_column(column);
+  if (column.empty()) return text == "content" || text == "position";
+  return column.size() <= kColumnBytesMax &&
+         google::protobuf::internal::IsStructurallyValidUTF8(column);
+}
 
 bool IsTakenWhole(const pb::Mixture& mix, size_t source) {
   if (mix.sources().empty()) return true;
@@ -182,8 +208,7 @@ SourcePlace PlaceOf(const pb::Mixture::Source& source, NumberSet excluded) {
 }
 
 Draws::Draws(const pb::MixRules& rules)
-    : repeat_(rules.key()),
-      holdout_(Sha256(rules.holdout_by_content() ? kByContentName : kByPositionName)) {}
+    : repeat_(rules.key()), holdout_(Sha256(HoldoutNameOf(rules))) {}
 
 void Draws::ForRepeat(uint64_t first_index, std::span<uint64_t> draws) {
   std::iota(draws.begin(), draws.end(), first_index);

@@ -5,15 +5,14 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
-#include "records/codec/coded_record.h"
 #include "records/order/job_key.h"
 #include "records/order/mixture.pb.h"
 #include "records/order/number_set.h"
 #include "runtime/base/bytes.h"
-#include "runtime/base/checksum.h"
 
 namespace eshuf {
 
@@ -50,6 +49,11 @@ inline __uint128_t StartOf(const pb::Mixture& mix, size_t source, uint64_t epoch
 // These two are for a pb::Mixture or pb::MixRules.
 bool HoldsOut(const auto& mix) { return mix.holdout() != 0 || mix.only_holdout(); }
 bool HoldsOutByPosition(const auto& mix) { return HoldsOut(mix) && !mix.holdout_by_content(); }
+
+// Between a mixture and the words of `holdout_by`: position, content or column:NAME. The setter
+// returns false for any other.
+std::string HoldoutByOf(const pb::Mixture& mix);
+bool SetHoldoutBy(std::string_view text, pb::Mixture& mix);
 
 inline bool OmitsAny(const pb::Mixture::Source& source) {
   return source.has_excluded() || !source.stops().empty();
@@ -107,7 +111,8 @@ inline pb::Amount AmountOf(uint64_t records, uint64_t bytes) {
 // What an epoch has of a source on average, if `whole` is all of the source.
 pb::Amount LikelyAmount(const pb::Mixture& mix, size_t source, const pb::Amount& whole);
 
-// `has_keys` is for formats in which a reader would merge two appearances of a record.
+// `has_keys` is for formats in which a reader would merge two appearances of a record. With a key
+// column, only MixRulesFor gives whole rules.
 pb::MixRules MakeMixRules(const pb::Mixture& mix, std::string_view seed, uint64_t epoch,
                           bool has_keys);
 
@@ -127,6 +132,7 @@ struct SourcePlace {
   uint64_t first_index = 0;
   std::optional<uint64_t> start{};  // Unless it follows from the epoch.
   bool coded = false;               // See records/codec/coded_record.h.
+  std::string_view dictionary{};    // Of coded records, but only for a key column.
   NumberSet excluded{};             // Of the source's indices. It may lack those of other records.
   std::span<const pb::Stop* const> stops{};
 };
@@ -139,13 +145,6 @@ std::span<const pb::Stop* const> StopsOf(const auto& source) {
 // For the records from the source's first on. The source must outlive it.
 SourcePlace PlaceOf(const pb::Mixture::Source& source, NumberSet excluded);
 
-// All that a holdout by content knows of a record: its size times 2^32, plus its CRC.
-inline uint64_t ContentOf(std::string_view stored, bool coded) {
-  if (!coded) return (uint64_t{stored.size()} << 32) | Crc32(stored);
-  const CodedHead head = ReadCodedHead(stored);
-  return (uint64_t{head.size} << 32) | head.crc;
-}
-
 // The random numbers of `eshuf-mix-1`, each less than kBillion. Not for two threads at once.
 class Draws {
  public:
@@ -157,7 +156,7 @@ class Draws {
   void ForRepeat(uint64_t first_index, std::span<uint64_t> draws);
   void ForPosition(uint64_t first_index, std::span<uint64_t> draws);
 
-  // Replaces each ContentOf by its draw.
+  // Replaces each value from a ContentReader by its draw.
   void ForContent(std::span<uint64_t> contents);
 
  private:

@@ -14,10 +14,13 @@ namespace {
 using Json = nlohmann::json;
 using Texts = std::vector<std::string>;
 
-constexpr uint64_t kRecipeVersion = 1;
+// Readers of version 1 would take a holdout by a key column for one by position.
+constexpr uint64_t kFirstVersion = 1;
+constexpr uint64_t kKeyColumnVersion = 2;
 
 Recipe ParseFields(const Json& json) {
-  if (CountAt(json, "eshuf_recipe") != kRecipeVersion) {
+  const uint64_t version = CountAt(json, "eshuf_recipe");
+  if (version < kFirstVersion || version > kKeyColumnVersion) {
     throw Error(ErrorKind::kInvalid, "its version needs a newer eshuf");
   }
   Recipe recipe{.seed = json.at("seed"),
@@ -59,7 +62,8 @@ Recipe ParseFields(const Json& json) {
 }  // namespace
 
 Json RecipeJson(const Recipe& recipe) {
-  Json json = {{"eshuf_recipe", kRecipeVersion},
+  const bool has_key_column = !recipe.mix.holdout_column().empty();
+  Json json = {{"eshuf_recipe", has_key_column ? kKeyColumnVersion : kFirstVersion},
                {"seed", recipe.seed},
                {"epoch", recipe.epoch},
                {"format", recipe.format},

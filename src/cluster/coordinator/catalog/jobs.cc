@@ -44,6 +44,7 @@ std::string MixText(const Record& job) {
     text += fmt::format(",{}", source.repeat() - source.given());
     text += source.has_excluded() ? '-' + Hex(source.excluded().sha256()) : "";
   }
+  if (!job.mix().holdout_column().empty()) text += "/column," + Hex(job.mix().holdout_column());
   return job.mix().holdout_by_content() ? text + "/content" : text;
 }
 

@@ -20,9 +20,10 @@ namespace eshuf {
 // A record has the lowest version whose readers do the right thing with it. Those of version 1
 // would run a mixture as a plain job, held-out records and all. Those of version 2 would take
 // other records than a mixture that holds out by content, or has starts. Those of version 3 know
-// neither exclusions nor stops.
+// neither exclusions nor stops. Those before version 7 know no key column.
 inline uint32_t VersionFor(const pb::JobRecord& job) {
   const pb::Mixture& mix = job.mix();
+  if (!mix.holdout_column().empty()) return 7;
   for (const pb::Mixture::Source& source : mix.sources()) {
     if (source.has_excluded() || !source.stops().empty()) return 5;
   }

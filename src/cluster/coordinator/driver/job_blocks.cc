@@ -1,6 +1,7 @@
 #include "cluster/coordinator/driver/job_blocks.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "cluster/coordinator/documents/steps.h"
@@ -9,6 +10,7 @@
 #include "cluster/protocol/digests.h"
 #include "cluster/protocol/task_memory.h"
 #include "cluster/store/remote_blobs.h"
+#include "records/order/contents.h"
 #include "records/order/exclusions.h"
 #include "records/order/mixture.h"
 
@@ -123,6 +125,10 @@ Task<> JobBlocks::AddDataset(Host& host, uint32_t dataset, const HomePlaces& pla
   };
   slot_counts_.push_back(0);
   format_bytes_.push_back(blocks.rest().format().ByteSizeLong());
+  if (!mix_.holdout_column().empty()) {
+    for (const std::string_view each : blocks.dictionaries())
+      dictionaries_[DictionaryId(each)] = each;
+  }
   uint64_t number = first_numbers_.back();
   const Digest& digest = blocks.stored_digest();
   const auto slot_of = [&](uint32_t index, const BlockFigures& block, uint64_t before) {
@@ -192,11 +198,21 @@ uint64_t JobBlocks::listing_bytes(uint32_t slot) const {
   const uint64_t records = datasets_[source]->facts(index(slot)).stored.records;
   const size_t exclusions = excluded_[source].PackedAround(first, first + records).size();
   const size_t stops = sizeof(pb::Stop) * mix_.sources(static_cast<int>(source)).stops_size();
-  return bytes + (2 * (exclusions + stops));
+  // A task has each dictionary once, so neighbours that share one pay for it once.
+  const std::string_view dictionary = DictionaryToSend(slot);
+  const bool shares = slot > 0 && DictionaryToSend(slot - 1).data() == dictionary.data();
+  return bytes + (2 * (exclusions + stops + (shares ? 0 : dictionary.size())));
 }
 
-void JobBlocks::AskForWitnesses() {
+std::string_view JobBlocks::DictionaryToSend(uint32_t slot) const {
+  if (dictionaries_.empty()) return {};
+  const auto found = dictionaries_.find(datasets_[dataset(slot)]->facts(index(slot)).dictionary);
+  return found == dictionaries_.end() ? std::string_view() : found->second;
+}
+
+void JobBlocks::AskForWitnesses(std::vector<std::string> names) {
   if (mix_.sources().empty()) return;
+  names_ = std::move(names);
   for (size_t dataset = 0; dataset < datasets_.size(); ++dataset) {
     witnessed_[dataset] = !IsTakenWhole(mix_, dataset);
     if (witnessed_[dataset]) reports_missing_ += slot_counts_[dataset];
@@ -213,6 +229,10 @@ void JobBlocks::NoteAppearances(SlotRange range, const pb::TaskStatus& status) {
       throw Error(ErrorKind::kInvalid, "a worker's eshuf is too old for mixtures");
     }
     const pb::Appearances& appearances = status.appearances(next++);
+    if (appearances.has_keyless()) {
+      const pb::KeylessRecord& record = appearances.keyless();
+      RefuseKeyless(record, names_.at(slot.dataset), FileOf(slot.dataset, record.index()));
+    }
     if (slot.reported) continue;
     slot.reported = true;
     --reports_missing_;
@@ -228,10 +248,14 @@ JobBlocks::Holders JobBlocks::holders(uint32_t slot) const {
 }
 
 std::string JobBlocks::FileOf(uint32_t slot) const {
-  uint64_t end = first_numbers_[dataset(slot)];
-  for (const pb::DatasetFile& file : datasets_[dataset(slot)]->rest().files()) {
+  return FileOf(dataset(slot), first_number(slot) - first_numbers_[dataset(slot)]);
+}
+
+std::string JobBlocks::FileOf(uint32_t dataset, uint64_t index) const {
+  uint64_t end = 0;
+  for (const pb::DatasetFile& file : datasets_[dataset]->rest().files()) {
     end += file.records();
-    if (first_number(slot) < end) return file.path();
+    if (index < end) return file.path();
   }
   return "";
 }
@@ -265,6 +289,7 @@ std::string JobBlocks::Describe(const Roster& roster, SlotRange range, WorkerId 
   std::string request;
   request.reserve(range.size() * kUsualBlockBytes);
   std::string block;
+  std::set<const char*> dictionaries_sent;
   for (uint32_t slot = range.begin; slot < range.end; ++slot) {
     datasets_[dataset(slot)]->Prefetch(index(slot));
   }
@@ -279,6 +304,10 @@ std::string JobBlocks::Describe(const Roster& roster, SlotRange range, WorkerId 
     described_.SerializeToString(&block);
     holder_names_.Append(roster, holders(slot), reader, block);
     AppendField(request, pb::RunTask::kBlocksFieldNumber, block);
+    const std::string_view dictionary = DictionaryToSend(slot);
+    if (!dictionary.empty() && dictionaries_sent.insert(dictionary.data()).second) {
+      AppendField(request, pb::RunTask::kDictionariesFieldNumber, dictionary);
+    }
   }
   return request;
 }

@@ -11,6 +11,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "cluster/coordinator/documents/fleet.h"
@@ -81,13 +82,15 @@ class JobBlocks {
   // A serialized RunTask for `reader`, with just the blocks of `range`.
   std::string Describe(const Roster& roster, SlotRange range, WorkerId reader);
 
-  // Has Describe ask for the reports that `expected` lacks. A rebuild needs none.
-  void AskForWitnesses();
+  // Has Describe ask for the reports that `expected` lacks. A rebuild needs none. `names` are those
+  // of the datasets.
+  void AskForWitnesses(std::vector<std::string> names);
 
   // Whether no report is missing.
   [[nodiscard]] bool witnessed() const { return reports_missing_ == 0; }
 
-  // For a partition task that has made the run of `range`.
+  // For a partition task that has made the run of `range`. Throws kInvalid if it has found a record
+  // without the holdout's key.
   void NoteAppearances(SlotRange range, const pb::TaskStatus& status);
 
   // Once the slots are witnessed.
@@ -127,11 +130,15 @@ class JobBlocks {
   void AddSlot(const Slot& slot, const Holders& holders, Home& home);
   [[nodiscard]] size_t PlaceOfHome(uint32_t slot) const;
   [[nodiscard]] pb::Blob BlobOf(uint32_t slot) const;  // With its holders as last known.
+  [[nodiscard]] std::string FileOf(uint32_t dataset, uint64_t index) const;
+  [[nodiscard]] std::string_view DictionaryToSend(uint32_t slot) const;  // Or nothing.
   void DescribeMixed(uint32_t slot, pb::BlockSource& source) const;
 
   std::vector<std::shared_ptr<const PackedDataset>> datasets_;
-  std::vector<uint64_t> format_bytes_;  // By dataset.
-  std::vector<uint32_t> slot_counts_;   // By dataset.
+  std::vector<std::string> names_;                     // By dataset, once witnesses are asked for.
+  std::map<uint64_t, std::string_view> dictionaries_;  // By id. Workers need them to read keys.
+  std::vector<uint64_t> format_bytes_;                 // By dataset.
+  std::vector<uint32_t> slot_counts_;                  // By dataset.
   double cell_bytes_ = 1;
   std::vector<Slot> slots_;
   std::vector<Home> homes_;

@@ -6,11 +6,18 @@
 #include <utility>
 
 #include "cluster/coordinator/driver/wave_sizing.h"
-#include "records/input/key_ledger.h"
+#include "records/input/holdout.h"
+#include "records/input/input.h"
 #include "records/order/job_key.h"
 #include "records/order/mixture.h"
 
 namespace eshuf {
+
+pb::Format JoinedFormat(const ShuffleSpec& spec) {
+  pb::Format format = spec.datasets.at(0)->rest().format();
+  for (const auto& dataset : spec.datasets) format = JoinFormats(format, dataset->rest().format());
+  return format;
+}
 
 Task<Plan> MakePlan(Fleet fleet, const ShuffleSpec& spec, ShuffleProgress& progress) {
   JobBlocks slots =
@@ -49,8 +56,11 @@ Task<Plan> MakePlan(Fleet fleet, const ShuffleSpec& spec, ShuffleProgress& progr
   job.set_attempt(spec.attempt);
   plan.coding.AddTo(job);
   if (mixes) {
-    const bool has_keys = HasKeys(spec.datasets.front()->rest().format());
-    *job.mutable_mix() = MakeMixRules(spec.mix, spec.seed, spec.epoch, has_keys);
+    // Only a key column depends on more than the kind of format.
+    const pb::Format format = spec.mix.holdout_column().empty()
+                                  ? spec.datasets.front()->rest().format()
+                                  : JoinedFormat(spec);
+    *job.mutable_mix() = MixRulesFor(spec.mix, spec.seed, spec.epoch, format);
   }
   co_return plan;
 }

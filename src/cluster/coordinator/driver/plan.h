@@ -26,6 +26,9 @@ struct Plan {
   DocumentFinder find_document;
 };
 
+// The format that holds the records of all the job's datasets. Throws as JoinFormats does.
+pb::Format JoinedFormat(const ShuffleSpec& spec);
+
 // Waits for a live worker. The plan refers to `spec`'s datasets.
 Task<Plan> MakePlan(Fleet fleet, const ShuffleSpec& spec, ShuffleProgress& progress);
 

@@ -11,7 +11,6 @@
 #include "cluster/coordinator/driver/replicator.h"
 #include "cluster/coordinator/driver/shard_cuts.h"
 #include "cluster/protocol/waves.h"
-#include "records/input/input.h"
 #include "records/order/mixture.h"
 #include "records/order/shards.h"
 
@@ -62,10 +61,7 @@ pb::Epoch EpochOf(const ShuffleSpec& spec) {
   epoch.set_seed(spec.seed);
   epoch.set_epoch(spec.epoch);
   epoch.set_cells(spec.cells);
-  *epoch.mutable_format() = spec.datasets.at(0)->rest().format();
-  for (const auto& dataset : spec.datasets) {
-    *epoch.mutable_format() = JoinFormats(epoch.format(), dataset->rest().format());
-  }
+  *epoch.mutable_format() = JoinedFormat(spec);
   return epoch;
 }
 
@@ -172,7 +168,7 @@ class Shuffler {
 // this is one of its own.
 Task<uint64_t> CountRecords(Fleet fleet, const ShuffleSpec& spec, ShuffleProgress& progress) {
   Plan plan = co_await MakePlan(fleet, spec, progress);
-  plan.slots.AskForWitnesses();
+  plan.slots.AskForWitnesses(spec.names);
   plan.job.set_id(fleet.host.Random());
   ExchangeDriver driver(fleet, plan, {}, {});
   co_await driver.Run(progress);
@@ -202,7 +198,7 @@ Task<> Shuffle(Fleet fleet, ShuffleSpec spec, ShuffleProgress& progress, EpochCo
   std::vector<WorkerSurvey> surveys;
   if (spec.resumed) surveys = co_await SurveyWorkers(fleet, spec);
   Plan plan = co_await MakePlan(fleet, spec, progress);
-  plan.slots.AskForWitnesses();
+  plan.slots.AskForWitnesses(spec.names);
   PlanWaves(fleet, surveys, plan);
   if (fleet.host.priority() == Priority::kInteractive && spec.crowded)
     fleet.roster.MakeWayForSmallJob();

@@ -41,6 +41,7 @@ struct ShuffleSpec {
   JobId job;  // The owner of the segments.
   std::string team;
   std::vector<std::shared_ptr<const PackedDataset>> datasets;
+  std::vector<std::string> names;  // Of those datasets, for messages.
   std::string seed;
   uint64_t epoch = 0;
   pb::Mixture mix;                  // Without sources, each dataset is taken once.

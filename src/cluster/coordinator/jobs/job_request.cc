@@ -209,7 +209,7 @@ JobRequest Completed(Draft draft) {
   const pb::Format format = CommonFormat(draft.inputs);
   draft.job.set_token_bytes(TokenBytesOf(format));
   CountSizeInBytes(draft.mix, draft.job.token_bytes());
-  if (BeginsHoldoutByContent(draft.mix, draft.sources)) RequireContentOnly(format);
+  CheckHoldout(draft.mix, draft.sources, format);
   for (size_t index = 0; const StoredDataset& dataset : draft.inputs) {
     MixSource& source = draft.sources[index++];
     source.short_name = ShortName(source.name, draft.job.team(), draft.job.team());

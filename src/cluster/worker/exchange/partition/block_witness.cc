@@ -26,6 +26,7 @@ void BlockWitness::SeeAll(SourceBlock& records) {
         Add(counter, record, bytes, hash);
       });
   seen_ = seen;
+  if (!keyless_) keyless_ = counter.keyless();
   CountExcluded(records);
   records.held_out = counter.TakeHeldOut();
 }
@@ -48,9 +49,10 @@ void BlockWitness::ReadAppearing(const SourceBlock& records, BlobReader& blob, u
     if (record.count == 0) return;
     const std::span<char> bytes = room.first(record.size);
     blob.Read(offset + record.offset, bytes);
-    if (!counter.Admits(View(bytes))) return;
+    if (!counter.Admits(record.index, View(bytes))) return;
     Add(counter, record, View(bytes), XXH3_64bits(bytes.data(), bytes.size()));
   });
+  if (!keyless_) keyless_ = counter.keyless();
   records_passed_ += records.records.sizes.size();
   CountExcluded(records);
 }
@@ -81,6 +83,7 @@ pb::Appearances BlockWitness::Finish() const {
   *appearances.mutable_digest() = ToMessage(appearances_);
   appearances.set_decoded_bytes(decoded_bytes_);
   appearances.set_excluded(excluded_);
+  if (keyless_) *appearances.mutable_keyless() = *keyless_;
   return appearances;
 }
 

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string_view>
 
@@ -51,6 +52,7 @@ class BlockWitness {
   Digest appearances_;
   uint64_t decoded_bytes_ = 0;
   uint64_t excluded_ = 0;
+  std::optional<pb::KeylessRecord> keyless_;  // The first.
 };
 
 }  // namespace eshuf

@@ -4,6 +4,7 @@
 #include <functional>
 #include <utility>
 
+#include "cluster/protocol/coding.h"
 #include "cluster/protocol/task_memory.h"
 
 namespace eshuf {
@@ -35,6 +36,9 @@ void RunMaker::Begin(const pb::BlockSource& source, BlockWitness* witness) {
   source_ = &source;
   excluded_ = NumberSet::Unpack(source.mixed().excluded());
   witness_ = witness;
+  const auto& sent = request_->dictionaries();
+  const auto own = std::ranges::find(sent, source.block().dictionary(), DictionaryId);
+  dictionary_ = own == sent.end() ? std::string_view() : *own;
 }
 
 void RunMaker::EndBlock() {
@@ -56,6 +60,7 @@ SourceBlock RunMaker::InSource(const NumberedBlock& records) const {
                 .first_index = mixed.first_index() + records.first_number - source_->first_number(),
                 .start = mixed.has_start() ? std::optional(mixed.start()) : std::nullopt,
                 .coded = source_->block().dictionary() != 0,
+                .dictionary = dictionary_,
                 .excluded = excluded_,
                 .stops = StopsOf(mixed)}};
 }

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "cluster/worker/exchange/partition/block_witness.h"
@@ -75,7 +76,8 @@ class RunMaker {
   std::span<char> free_;
   int blocks_ended_ = 0;
   const pb::BlockSource* source_ = nullptr;
-  NumberSet excluded_;  // Of that block.
+  NumberSet excluded_;  // Of that block. So is the next, if the request has it.
+  std::string_view dictionary_;
   BlockWitness* witness_ = nullptr;
   std::vector<SourceBlock> blocks_;
   std::vector<BlockWitness*> witnesses_;      // Of each of those.
