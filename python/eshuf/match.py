@@ -11,15 +11,15 @@ from eshuf.world import place_in_process_group, store_of_ranks
 Fields: TypeAlias = dict[str, Any]
 
 # A hash of the `request`, one of its `run` that leaves out exclusions, its datasets' `digests` by
-# their names, and the `fields` that replace its patterns and amounts. With `mixture`, it has the
-# names for each of the `patterns` in place of those fields. From `epochs`, it also has the `noted`
-# digests of datasets that it does not depend on yet, the digests of those that the run has
-# `partly_used`, hashes of what is `excluded` by the datasets' digests, and such hashes of `earlier`
-# lists, each with its last epoch. It is plain JSON.
+# their names, the `fields` that replace its patterns and amounts, and the default `name` of its run
+# from before that. With `mixture`, it has the names for each of the `patterns` in place of those
+# fields. From `epochs`, it also has the `noted` digests of datasets that it does not depend on yet,
+# and the digests of those that the run has `partly_used`. It is plain JSON.
 Match: TypeAlias = dict[str, Any]
 
 AMOUNTS = {"weights", "size", "records", "max_repeat"}  # These come down to repeats.
-_KEEPING = frozenset({"keep_last", "expire_after_seconds", "spare"})  # These change no epoch.
+# These change no epoch.
+_KEEPING = frozenset({"run", "keep_last", "expire_after_seconds", "spare", "several_sets"})
 
 
 def request_key(fields: Fields, without: frozenset[str] = _KEEPING | {"shards"}) -> str:
@@ -85,6 +85,8 @@ def find_match(fields: Fields, post: Callable[[Fields], Fields]) -> Match:
         del found["repeat"]
     match = keys_of(fields) | {"fields": found, "digests": digests_in(preview)}
     match["partly_used"] = sorted(partly_taken(preview).values())
+    if not fields.get("run"):
+        match["name"] = preview["run"]
     if not has_pattern(fields):
         match["patterns"] = {}
     return dict(agreed(match["request"], match))
@@ -120,4 +122,5 @@ def pinned(fields: Fields, match: Match | None) -> Fields:
         return fields
     earlier = {"request": request_key(fields, _KEEPING)}  # As 0.3.0 saved it.
     require_own(match, keys_of(fields), earlier)
-    return {name: fields[name] for name in fields.keys() - AMOUNTS} | dict(match["fields"])
+    kept = {name: fields[name] for name in fields.keys() - AMOUNTS}
+    return kept | dict(match["fields"]) | {"run": fields.get("run") or match.get("name")}

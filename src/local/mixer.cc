@@ -47,6 +47,7 @@ void Mixer::Settle() {
   const NumberSets long_lists = AddExclusions(request_, sizes_, mix_);
   excluded_ = ExcludedOf(mix_, long_lists);
   if (std::ranges::all_of(sources_, &Source::counted)) CheckExclusions(request_, excluded_, sizes_);
+  CheckWeightsSurviveExclusions(request_, sizes_, mix_, epoch_);
   Number();
 }
 
@@ -101,8 +102,7 @@ void Mixer::Take(size_t source, uint64_t source_first_number, SourceBlock& block
   Digest taken;
   AppearanceCounter counter(rules_, block.place);
   counter.VisitNext(records.sizes, records.bytes.data(), [&](const CountedRecord& record) {
-    const bool is_hashed = record.count > 0 || ComparesSources();
-    const uint64_t hash = is_hashed ? XXH3_64bits(&records.bytes[record.offset], record.size) : 0;
+    const uint64_t hash = XXH3_64bits(&records.bytes[record.offset], record.size);
     read.AddHashed(record.index, record.size, hash);
     if (record.count > 0) counter.AddTo(taken, record, hash);
   });
@@ -121,7 +121,8 @@ Digest Mixer::Finish() {
     }
     source.counted = true;
     sizes_[index].whole = AmountOf(source.read.records, source.read.bytes);
-    sizes_[index].fingerprint = ComparesSources() ? source.read.Fingerprint() : 0;
+    sizes_[index].fingerprint = source.read.Fingerprint();
+    mix_.mutable_sources(static_cast<int>(index))->set_fingerprint(sizes_[index].fingerprint);
     mix_.mutable_sources(static_cast<int>(index))->set_records(source.read.records);
   }
   CheckMixture(mix_);

@@ -66,8 +66,8 @@ class Mixer {
     bool counted = false;
     Digest whole;                // As it was counted.
     uint64_t numbers_added = 0;  // By the repeats of the sources before it.
-    Digest read;                 // With hashes only if sources are compared.
-    Digest taken;                // Numbered as if it were the first source.
+    Digest read;
+    Digest taken;  // Numbered as if it were the first source.
   };
 
   // A record that is excluded from one source must not stay in through an equal one.

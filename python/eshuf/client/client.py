@@ -29,6 +29,7 @@ _ANSWER_SECONDS = 5
 
 class JobOptions(TypedDict, total=False):
     shards: int
+    run: str
     keep_last: int
     expire_after_seconds: int
     spare: bool
@@ -43,6 +44,8 @@ class JobOptions(TypedDict, total=False):
     consumed: Sequence[float | str]
     exclude: Excluded
     after: "Job | str"  # Or "JOB:POSITION".
+    new_sources: bool
+    several_sets: bool
     recipe: Recipe
 
 
@@ -175,7 +178,7 @@ class Client:
         except NotFoundError:
             if not fields.get("after"):
                 raise
-        return self._post_job(fields | {"after": None})
+        return self._post_job(fields | {"after": None, "new_sources": None})
 
     def _submit_again(self, fields: Fields, match: Match) -> Epoch:
         return self._submit(fields, match).wait()
@@ -223,14 +226,14 @@ class Client:
                 raise ValueError(f"there is no epoch to resume in. {LACKS_EPOCH}")
             return
         if mixture is None:
-            series = Series(self._api, self._post_job, fields, match)
+            series = Series(self._post_job, fields, match, number)
         else:
-            series = PhasedSeries(self._api, self._post_job, fields, match, mixture)
+            series = PhasedSeries(self._post_job, fields, match, number, mixture)
         last: Job | None = None
         habits = Habits()
         while number is not None:
             job, epoch = self._open_in_series(series, number)
-            self._remove_all(series.outlived(number))
+            self._remove_all(series.replaced_by(number))  # The next may need their room at once.
             if (number := next(upcoming, None)) is not None:
                 # It is asked for again when it is needed.
                 with contextlib.suppress(EshufError, ValueError):
@@ -247,7 +250,7 @@ class Client:
             epoch.passes.check_nothing_is_owed()
 
     def _open_in_series(self, series: Series, number: int) -> tuple[Job, Epoch]:
-        """The job may expire at any time, or another run with the same seed may push it out."""
+        """The job may expire at any time, or another run with the same name may push it out."""
         reopen = partial(self._open_with_match, series, number)
         match, is_new = series.match_of(number)
         origin = Origin(series.names, match, is_new, reopen) if match else None
@@ -274,7 +277,7 @@ class Client:
         """Removes the spent jobs only if their room is needed, and then waits for room."""
         with contextlib.suppress(QuotaError):
             return series.submit(number)
-        spent = series.spent(number)
+        spent = series.replaced_by(number, with_twins=True)
         for _ in Patience(self._api.patience_seconds).attempts():
             with contextlib.suppress(QuotaError):
                 return series.submit(number)

@@ -6,8 +6,8 @@ from decimal import Decimal
 from typing import Any, NamedTuple, TypeAlias, TypedDict
 
 from eshuf.arguments import dataset_names
-from eshuf.client.series import Omitted, Series
-from eshuf.client.submitting import as_json, hash_of, union
+from eshuf.client.series import Series
+from eshuf.client.submitting import as_json, union
 from eshuf.errors import NotFoundError, RefusedError
 from eshuf.match import (
     Fields,
@@ -20,7 +20,6 @@ from eshuf.match import (
     require_own,
     require_same_records,
 )
-from eshuf.net.api import Api
 
 _FORESEEN_MAX = 10_000  # Epochs, for a function that has no last one.
 
@@ -55,10 +54,10 @@ class PhasedSeries(Series):
 
     def __init__(
         self,
-        api: Api,
         post: Callable[[Fields], Fields],
         fields: Fields,
         match: Match | None,
+        first: int,
         mixtures: Mixtures,
     ) -> None:
         self._mixtures = mixtures
@@ -68,7 +67,7 @@ class PhasedSeries(Series):
         self._found: dict[str, list[str]] = {}
         self._awaited: set[str] = set()  # Excluded names that a later epoch has.
         self._must_have_matched = match is not None
-        super().__init__(api, post, fields, match)
+        super().__init__(post, fields, match, first)
 
     def __getstate__(self) -> Fields:
         """A loader's worker submits only epochs that are planned, and cannot pickle a lambda."""
@@ -119,13 +118,18 @@ class PhasedSeries(Series):
     def _preview(self, number: int) -> Fields:
         return self._plan_of(number).preview
 
-    def _omitted(self, number: int) -> Omitted:
-        lists = self._excluded_by_digest(self._plan_of(number))
-        return {digest: hash_of(numbers) for digest, numbers in lists.items() if numbers}
+    def _note_datasets(self, number: int) -> None:
+        self._excluded_by_digest(self._plan_of(number))
 
     def _fields_for(self, number: int) -> Fields:
         plan = self._plan_of(number)
-        return plan.fields | {"exclude": self._excluded_from(plan)}
+        fields = plan.fields | {"exclude": self._excluded_from(plan), "run": self._run_name()}
+        return fields | {"consumed": None} if number == 0 and self._begins_run else fields
+
+    def _run_name(self) -> str:
+        """By default it follows from the first mixture alone, since more may be added."""
+        key = request_key({"request": self._key, "first": self._phase(0)})
+        return str(self._fields.get("run") or f"auto:{key[:16]}")
 
     def _plan_of(self, number: int) -> _Plan:
         while len(self._plans) <= max(number, 0):
@@ -146,7 +150,7 @@ class PhasedSeries(Series):
             )
         if matches := {pattern: self._names_for(pattern) for pattern in patterns}:
             fields["matches"] = matches
-        preview = self._post_checked(fields | {"dry_run": True})
+        preview = self._post_checked(fields | {"keep_last": None, "dry_run": True})
         if is_past:  # An earlier stage may have read it, and later epochs go on after that.
             require_same_records(self._noted, preview)
         parts = partly_taken(preview)
@@ -237,7 +241,7 @@ class PhasedSeries(Series):
 
 
 def _preview_of(name: str) -> Fields:
-    return {"datasets": [name], "seed": "any", "dry_run": True}
+    return {"datasets": [name], "seed": "any", "several_sets": True, "dry_run": True}
 
 
 def _checked(mixture: Mixture) -> Fields:

@@ -1,10 +1,7 @@
 """The requests for the epochs of one training run."""
 
-import json
 from collections.abc import Callable, Iterable
-from typing import TypeAlias
 
-from eshuf.client.submitting import hash_of, union
 from eshuf.errors import RefusedError
 from eshuf.match import (
     AMOUNTS,
@@ -22,17 +19,6 @@ from eshuf.match import (
     require_same_records,
     spellings,
 )
-from eshuf.net.api import Api
-
-_LISTED_MAX = 1_000_000
-
-# By the digest of each dataset that has excluded records, the hash of their list.
-Omitted: TypeAlias = dict[str, str | None]
-
-
-def _outline(job: Fields) -> object:
-    amounts = [(source["start"], source["repeat"]) for source in job.get("sources", ())]
-    return amounts, [job.get(name) for name in ("holdout", "holdout_by", "only_holdout")]
 
 
 def _without_team(name: str) -> str:
@@ -40,19 +26,23 @@ def _without_team(name: str) -> str:
 
 
 class Series:
-    """`post` sends the fields of POST /v1/jobs, and `fields` are those that all epochs share."""
+    """`post` sends the fields of POST /v1/jobs, and `fields` are those that all epochs share.
+
+    `first` is the number of the epoch that this process begins with.
+    """
 
     _changes_mixture = False
 
     def __init__(
-        self, api: Api, post: Callable[[Fields], Fields], fields: Fields, match: Match | None
+        self, post: Callable[[Fields], Fields], fields: Fields, match: Match | None, first: int
     ) -> None:
         if any(fields.get(name) for name in ("consumed", "after", "recipe")):
             raise ValueError(
                 "with `consumed`, `after` or `recipe`, every epoch would start at the same place. "
                 "Give `mixture` instead, or call `submit` for each epoch"
             )
-        self._api, self._post = api, post
+        self._post = post
+        self._begins_run = first == 0 and not match
         self._request = fields | {"exclude": None} if self._changes_mixture else fields
         self._excluded: dict[str, list[int]] = fields.get("exclude") or {}
         self.names: list[str] = fields["datasets"]
@@ -60,10 +50,6 @@ class Series:
         self._digests: dict[str, str] = {}  # Of the datasets that must stay as they are.
         self._noted: dict[str, str] = {}  # Of those that the run has seen before this process.
         self._partly_used: set[str] = set()  # Digests, from every match that it was given.
-        self._resumed: Match = {}
-        self._first: int | None = None  # The epoch that this process began with.
-        self._jobs: dict[str, int] = {}  # With their epochs' numbers.
-        self._knows_earlier_jobs = False
         # A bookmark also gives its match to a run's next stage, which has other amounts.
         if match and is_of_names(match) and not self._fits(match):
             noted = match.get("noted", {}) | match["digests"]
@@ -93,7 +79,7 @@ class Series:
 
     def _recall(self, match: Match) -> None:
         """A noted dataset may have changed, unless its records are left out by their places."""
-        self._resumed, self._noted = match, match.get("noted", {})
+        self._noted = match.get("noted", {})
         self._partly_used.update(match.get("partly_used", ()))
         listed = {_without_team(name) for name, numbers in self._excluded.items() if numbers}
         self._digests = {
@@ -110,7 +96,7 @@ class Series:
             map(request.get, ("exclude", "repeat", *AMOUNTS))
         )
         if match or counts_places or has_pattern(request):
-            self.pin(match or find_match(request, self._post_checked) | {"noted": self._noted})
+            self.pin(match or find_match(request, self._preview_first) | {"noted": self._noted})
         elif self._noted or request.get("keep_last"):
             self.pin(plain_match(request) | {"noted": self._noted})
         self._is_new_match = not match and has_pattern(request)
@@ -122,130 +108,50 @@ class Series:
 
     def match_of(self, number: int) -> tuple[Match | None, bool]:
         """With whether this run has matched a pattern anew, and was not given its match."""
-        self._first = number if self._first is None else self._first
         match, is_new = self._matched(number)
         if not match:
             return None, False
-        omitted = self._omitted(number)
+        self._note_datasets(number)
         known = (self._noted | self._digests).items()
         return match | {
             "noted": {
                 name: digest for name, digest in known if name not in match.get("digests", {})
             },
             "partly_used": sorted(self._partly_used.union(match.get("partly_used", ()))),
-            "excluded": omitted,
-            "earlier": self._earlier(omitted),
         }, is_new
 
     def _matched(self, number: int) -> tuple[Match | None, bool]:
         return self._match, self._is_new_match
 
+    def _preview_first(self, fields: Fields) -> Fields:
+        """Only a run's first epoch is refused if its exclusions upset its weights."""
+        return self._post_checked(fields if self._begins_run else fields | {"exclude": None})
+
     def _preview(self, number: int) -> Fields:
         return self._post_checked(
-            self._fields | {"epoch": number, "exclude": None, "dry_run": True}
+            self._fields | {"epoch": number, "exclude": None, "keep_last": None, "dry_run": True}
         )
 
-    def _omitted(self, number: int) -> Omitted:
-        preview, omitted = self._preview(number), {}
-        for name, digest in digests_in(preview).items():
-            listed = spellings(name, preview) & self._excluded.keys()
-            if numbers := union(*(self._excluded[each] for each in listed)):
-                omitted[digest] = hash_of(numbers)
-        return omitted
+    def _note_datasets(self, number: int) -> None:
+        """Learns the digests that a match of this epoch must have."""
+        self._preview(number)
 
-    def _earlier(self, omitted: Omitted) -> list[Fields]:
-        """The run's other exclusions than these. It had shuffled one epoch ahead."""
-        earlier, before = list(self._resumed.get("earlier", ())), self._resumed.get("excluded")
-        if before not in (None, omitted):
-            earlier.append({"excluded": before, "last": (self._first or 0) + 1})
-        return earlier
+    def replaced_by(self, number: int, *, with_twins: bool = False) -> list[str]:
+        """The jobs that `keep_last` removes once this epoch has committed, as the cluster says.
 
-    def outlived(self, number: int) -> list[str]:
-        """The run's jobs that `keep_last` does not keep beside this epoch, and that the cluster
-        does not remove, since it counts those of each mixture and list of exclusions separately."""
+        Its twins are the run's jobs of the same number, with other exclusions or amounts.
+        """
         if self._fields.get("keep_last") is None:
             return []
-        # Jobs with earlier exclusions may have the numbers of this process's first epochs.
-        lasts = [each["last"] for each in self._earlier(self._omitted(number))]
-        if not self._changes_mixture and not lasts:
-            return []
-        if not self._knows_earlier_jobs or number - 1 <= max(lasts, default=-2):
-            before = [job for job in self._listed() if job["epoch"] < number]
-            self._jobs |= {job["job"]: job["epoch"] for job in before if self._is_own(job)}
-            self._knows_earlier_jobs = True
-        earlier = sorted({each for each in self._jobs.values() if each < number}, reverse=True)
-        numbers = set(earlier[self._fields["keep_last"] - 1 :])
-        outlived = [job for job, each in self._jobs.items() if each in numbers]
-        self._jobs = {job: each for job, each in self._jobs.items() if each not in numbers}
-        return outlived
-
-    def spent(self, number: int) -> list[str]:
-        """The jobs whose room this epoch may take, whichever process read them."""
-        if self._fields.get("keep_last") is None:
-            return []
-        listed = self._listed()
-        replaced = [x["job"] for x in listed if x["epoch"] >= number and self._is_replaced(x)]
-        # What `keep_last` will remove once it commits, by the coordinator's rule `IsSucceeded`.
-        succeeded, newer = [], {(number, self._fields["keep_last"])}
-        for job in filter(self._is_kept, listed):
-            successors = {epoch: keep for epoch, keep in sorted(newer) if epoch > job["epoch"]}
-            if successors and len(successors) >= successors[max(successors)]:
-                succeeded.append(job["job"])
-            newer.add((job["epoch"], job["keep_last"]))
-        return [*dict.fromkeys(replaced + succeeded + self.outlived(number))]
-
-    def _listed(self) -> list[Fields]:
-        """The jobs with this seed, the newest first."""
-        jobs = json.loads(self._api.call(f"/v1/jobs?limit={_LISTED_MAX}"))["jobs"]
-        return [job for job in jobs if job["seed"] == self._fields["seed"]]
-
-    def _is_kept(self, job: Fields) -> bool:
-        """Whether the cluster counts it as a committed epoch of this run."""
-        if self._changes_mixture or job["state"] != "committed" or "keep_last" not in job:
-            return False
-        return self._is_like(job, [self._omitted(job["epoch"])])
-
-    def _is_own(self, job: Fields) -> bool:
-        return self._is_like(job, self._lists_for(job))
-
-    def _is_replaced(self, job: Fields) -> bool:
-        lists = self._lists_for(job)
-        return self._is_like(job, lists[1:]) and not self._is_like(job, lists[:1])
-
-    def _lists_for(self, job: Fields) -> list[Omitted]:
-        """The exclusions with which this run may have submitted it. Today's come first."""
-        if job.get("keep_last") != self._fields["keep_last"]:
-            return []
-        omitted = self._omitted(job["epoch"])
-        earlier = [x["excluded"] for x in self._earlier(omitted) if job["epoch"] <= x["last"]]
-        return [omitted, *earlier]
-
-    def _is_like(self, job: Fields, lists: list[Omitted]) -> bool:
-        """Whether a listed job is this run's epoch of its number, with any of these exclusions."""
-        if not lists:
-            return False
-        preview = self._preview(job["epoch"])
-        if any(job[key] != preview[key] for key in ("team", "dataset_ids")):
-            return False
-        try:
-            if _outline(json.loads(self._api.call(f"/v1/jobs/{job['job']}"))) != _outline(preview):
-                return False
-            mix = json.loads(self._api.call(f"/v1/jobs/{job['job']}/recipe"))["mix"]
-        except RefusedError:  # It has failed, or is gone.
-            return False
-        if "resting" in mix or any("stops" in source for source in mix["sources"]):
-            return False
-        found = [hash_of(source.get("excluded", [])) for source in mix["sources"]]
-        return any(found == [*map(each.get, preview["dataset_digests"])] for each in lists)
+        preview = self._post_checked(self._fields_for(number) | {"epoch": number, "dry_run": True})
+        return [*preview["replaces"], *(preview["twins"] if with_twins else ())]
 
     def submit(self, number: int) -> str:
         """The name of the epoch's job."""
         request = self._fields_for(number) | {"epoch": number}
         if self._ids or self._digests:  # So that no job is started on the wrong dataset.
             self._post_checked(request | {"dry_run": True})
-        job = str(self._post_checked(request)["job"])
-        self._jobs[job] = number
-        return job
+        return str(self._post_checked(request)["job"])
 
     def _fields_for(self, number: int) -> Fields:
         return self._fields

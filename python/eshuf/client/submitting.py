@@ -108,13 +108,6 @@ def union(*lists: list[int]) -> list[int]:
     return lists[0] if len(lists) == 1 else _ascending(itertools.chain(*lists))
 
 
-def hash_of(listed: list[int] | Fields) -> str | None:
-    """Of a list of `as_json`, or of the `excluded` of a recipe. An empty one has none."""
-    if isinstance(listed, dict):
-        return str(listed["sha256"])
-    return (listed if isinstance(listed, _Numbers) else _Numbers(listed)).sha256 if listed else None
-
-
 def _ascending(numbers: Iterable[int]) -> _Numbers:
     return _Numbers(x for x, _ in itertools.groupby(sorted(numbers)))
 

@@ -38,10 +38,12 @@ struct Arguments {
   std::optional<uint64_t> shards;
   std::optional<uint64_t> expire_after_seconds;
   std::optional<uint64_t> keep_last;
+  std::optional<std::string> run;
   uint64_t limit = 100;
   MixRequest mix;
   MixFiles mix_files;
   bool dry_run = false;
+  bool several_sets = false;
   bool no_spare = false;
   bool wait = false;
   bool all_copies = false;
@@ -127,6 +129,8 @@ Task<Json> Submit(ApiClient& api, const Arguments& arguments) {
   if (arguments.dry_run) request["dry_run"] = true;
   if (arguments.no_spare) request["spare"] = false;
   if (arguments.keep_last) request["keep_last"] = *arguments.keep_last;
+  if (arguments.run) request["run"] = *arguments.run;
+  if (arguments.several_sets) request["several_sets"] = true;
   if (arguments.expire_after_seconds) {
     request["expire_after_seconds"] = *arguments.expire_after_seconds;
   }
@@ -211,6 +215,7 @@ void ShowStatus(const Json& job) {
       {"copies",
        TextAt(job, "copies") +
            (job.value("all_copies", false) ? ", and all exist" : " wanted, and not all exist")}};
+  if (job.contains("run")) rows.push_back({"run", job["run"]});
   if (job.contains("tokens")) rows.push_back({"tokens", TextAt(job, "tokens")});
   for (const Json& phase : job.value("phases", Json::array())) {
     rows.push_back({phase["phase"], fmt::format("{:.3f} s", phase.value("seconds", 0.0))});
@@ -268,9 +273,15 @@ void AddSubmit(CLI::App& app, const std::shared_ptr<Arguments>& arguments) {
   submit
       .add_option(
           "--keep-last", arguments->keep_last,
-          "Keep only the last N epochs of these datasets, mixture and seed that were submitted "
-          "with this option")
+          "Keep only the run's last N epochs, of those that were submitted with this option")
       ->transform(WholeNumber(1, UINT32_MAX));
+  submit
+      .add_option("--run", arguments->run,
+                  "The run that this epoch belongs to; by default one for each seed, datasets "
+                  "and mixture")
+      ->type_name("NAME");
+  submit.add_flag("--several-sets", arguments->several_sets,
+                  "Take all datasets, even if some were loaded from the same files");
   AddMixOptions(submit, arguments->mix);
   AddMixFileOptions(submit, arguments->mix_files);
   submit.add_flag("--dry-run", arguments->dry_run,
@@ -289,6 +300,7 @@ void AddList(CLI::App& app, const std::shared_ptr<Arguments>& arguments) {
   HttpQuery& filters = arguments->filters;
   list.add_option("--team", filters["team"], "Only this team's");
   list.add_option("--dataset", filters["dataset"], "Only those on a dataset of this name or id");
+  list.add_option("--run", filters["run"], "Only those of this run");
   list.add_option("--state", filters["state"],
                   "Only those that are queued, running, committed, failed or cancelled");
   list.add_option("--limit", arguments->limit, "How many to show; by default 100")

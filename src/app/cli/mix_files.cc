@@ -156,7 +156,6 @@ void LookUpJob(const LocalShuffleOptions& next, const Inputs& inputs, EarlierEpo
   const Json recipe = get("recipe?resting_files=1");
   earlier.recipe = ParseRecipe(recipe);
   AddInputsAsNames(next.inputs, inputs, recipe.at("resting_files"), earlier.recipe);
-  earlier.names_differ = true;
   if (earlier.position) earlier.records = get("manifest").at("records");
   CheckCanFollow(earlier, next.seed, next.epoch);
   earlier.long_lists = cluster.Run(FetchLongLists(cluster.api(), earlier.job, earlier.recipe.mix));
@@ -208,6 +207,10 @@ void AddMixFileOptions(CLI::App& command, MixFiles& files) {
       .add_option("--after", files.after,
                   "Go on with what that job has not given, or had not at that position")
       ->type_name("JOB[:POSITION]");
+  command
+      .add_flag("--new-sources", files.new_sources,
+                "The sources that the run does not know are no copies of one that is left out")
+      ->needs("--after");
   command
       .add_option("--recipe", files.recipe,
                   "Make the epoch again that `eshuf recipe` has described")
@@ -262,6 +265,7 @@ void ReadMixFiles(const MixFiles& files, LocalShuffleOptions& options) {
 Json FieldsOf(const MixFiles& files) {
   Json fields = Json::object();
   if (files.after) fields["after"] = *files.after;
+  if (files.new_sources) fields["new_sources"] = true;
   if (files.recipe.empty()) return fields;
   Recipe recipe = ReadRecipe(files.recipe);
   recipe.files.clear();  // They may be too many for a request.

@@ -15,7 +15,7 @@ namespace eshuf {
 struct MixFiles {
   std::vector<std::string> exclude;
   std::optional<std::string> after;
-  bool new_sources = false;  // Only for `shuffle`.
+  bool new_sources = false;
   std::string recipe;
   std::vector<std::string> inputs_after_lists;
 };
@@ -30,7 +30,7 @@ std::vector<std::string> InputsAfterLists(const CLI::App& command);
 // where they are until the shuffle has ended.
 void ReadMixFiles(const MixFiles& files, LocalShuffleOptions& options);
 
-// For `submit`: --after and --recipe as fields of POST /v1/jobs.
+// For `submit`: --after, --new-sources and --recipe as fields of POST /v1/jobs.
 nlohmann::json FieldsOf(const MixFiles& files);
 
 }  // namespace eshuf

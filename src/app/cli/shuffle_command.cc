@@ -157,10 +157,6 @@ void AddShuffleCommand(CLI::App& app) {
       ->transform(WholeNumber(1, kShardsMax));
   AddMixOptions(command, options.mix);
   AddMixFileOptions(command, arguments->mix_files);
-  command
-      .add_flag("--new-sources", arguments->mix_files.new_sources,
-                "The inputs that the job does not know are no copies of a dataset that is left out")
-      ->needs("--after");
   command.add_flag("--dry-run", arguments->dry_run,
                    "Count the inputs, show what the epoch would hold, and write nothing");
   command.add_option("--format", options.format,

@@ -142,13 +142,13 @@ void RefuseChangedSources(const EarlierEpoch& earlier, const pb::Mixture& mix) {
     throw Error(ErrorKind::kInvalid,
                 "{0} has other records than it had in the run of {1}, so what that run excluded "
                 "or used would come again. Put the earlier data back. Or, to begin {0} anew, "
-                "give it another name and exclude records by their new numbers",
+                "give it another name, add --new-sources, and exclude records by their new numbers",
                 source.name(), earlier.job);
   }
 }
 
-// Only a name can tell a new source from a changed or divided copy of one that is missing. Folders
-// and jobs of 0.4.0 do not name their resting sources, and a path is no dataset's name.
+// Only the user can tell a new source from a changed or divided copy of one that is missing.
+// Folders, and jobs of 0.4.0, do not know the names of missing sources.
 void RefuseDisguisedSources(const EarlierEpoch& earlier, const pb::Mixture& mix) {
   std::list<Source> missing = LeftBy(earlier);
   std::set<uint64_t> known;
@@ -168,7 +168,7 @@ void RefuseDisguisedSources(const EarlierEpoch& earlier, const pb::Mixture& mix)
     if (name == names.end()) {
       at_stake.push_back(
           fmt::format("one of which it knows {} records but not its name", source.records()));
-    } else if (earlier.names_differ) {
+    } else {
       at_stake.push_back(source.name().empty() ? name->second : source.name());
     }
   }
@@ -177,8 +177,9 @@ void RefuseDisguisedSources(const EarlierEpoch& earlier, const pb::Mixture& mix)
               "the run of {} has used, excluded or held out some records of sources that no input "
               "equals: {}. Those would come if a changed copy, or a part, is among the inputs that "
               "it does not know: {}. Name each such source too, unchanged and as one input, with a "
-              "repeat that takes a few of its records. If all those inputs are other data, give "
-              "`shuffle` --new-sources, or `submit` after a job that knows the names",
+              "repeat that takes a few of its records. If all those inputs are other data, or "
+              "you exclude records by their new numbers, add --new-sources (new_sources in HTTP "
+              "and Python)",
               earlier.job, fmt::join(at_stake, ", "), fmt::join(unknown, ", "));
 }
 

@@ -19,7 +19,6 @@ struct EarlierEpoch {
   NumberSets long_lists{};
   uint64_t records = 0;         // These two matter only with a position.
   uint64_t last_number = 0;     // Of the record before it.
-  bool names_differ = false;    // Its sources were datasets, and are now paths.
   bool others_are_new = false;  // The user has said so of the sources that it does not know.
 };
 

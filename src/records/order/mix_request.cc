@@ -408,6 +408,29 @@ void CheckExclusions(const MixRequest& request, std::span<const NumberSet> exclu
   }
 }
 
+void CheckWeightsSurviveExclusions(const MixRequest& request, std::span<const MixSource> sources,
+                                   const pb::Mixture& mix, uint64_t epoch) {
+  if (request.weights.empty() || epoch > 0 || request.after || !request.consumed.empty()) return;
+  const std::vector<size_t> places = ValuePlaces(sources, request.weights.size(), "weights");
+  std::vector<uint64_t> records(request.weights.size());  // Of the sources that share a weight.
+  std::vector<uint64_t> excluded(records.size());
+  for (size_t index = 0; const pb::Mixture::Source& source : mix.sources()) {
+    records[places[index]] += source.records();
+    excluded[places[index++]] += source.excluded().records();
+  }
+  for (size_t index = 0; index < sources.size(); ++index) {
+    const size_t place = places[index];
+    if (excluded[place] <= records[place] / 10) continue;
+    throw Error(ErrorKind::kInvalid,
+                "weights count excluded records too, so {}{} would fall short of its weight: {} of "
+                "its {} records are excluded. Use --repeat instead, which says how often each "
+                "record that is left appears. These weights come to a repeat of {} for it",
+                sources[index].name,
+                std::ranges::count(places, place) > 1 ? " with the rest of its pattern" : "",
+                excluded[place], records[place], BillionthsText(RepeatOf(mix, index)));
+  }
+}
+
 void ParseEpochSize(std::string_view text, MixRequest& request) {
   if (boost::iends_with(text, kTokensUnit)) {
     request.size_tokens = ParseTokenCount(text);

@@ -67,6 +67,12 @@ NumberSets AddExclusions(const MixRequest& request, std::span<const MixSource> s
 void CheckExclusions(const MixRequest& request, std::span<const NumberSet> excluded,
                      std::span<const MixSource> sources);
 
+// Weights count the whole of each source, so exclusions shift the shares. This throws if they take
+// over a tenth of a weighted source, but only for a run's first epoch: a takedown must not stop a
+// run. `mix` has its exclusions.
+void CheckWeightsSurviveExclusions(const MixRequest& request, std::span<const MixSource> sources,
+                                   const pb::Mixture& mix, uint64_t epoch);
+
 // Reads a count such as "10B tokens", or a size as ParseSize does. It refuses "10B" alone, by
 // which people mean billions.
 void ParseEpochSize(std::string_view text, MixRequest& request);

@@ -49,9 +49,9 @@ Identities IdentitiesOf(const Inputs& inputs) {
   Identities identities;
   for (const pb::InputFile& file : inputs.files) {
     if (file.stream()) continue;
-    const std::string path =
-        IsS3Url(file.path()) ? file.path()
-                             : std::filesystem::absolute(file.path()).lexically_normal().string();
+    const std::string path = IsS3Url(file.path())
+                                 ? file.path()
+                                 : std::filesystem::weakly_canonical(file.path()).string();
     identities[file.path()] =
         LoadAs<uint64_t>(Sha256(fmt::format("{}:{}:{}", file.size(), file.version(), path)).data());
   }
@@ -62,7 +62,7 @@ class Upload {
  public:
   Upload(PartLoad& part, UnitLoader& loader, Inputs* inputs = nullptr, uint64_t in_place = 0)
       : part_(&part), session_(&part.session), loader_(&loader), inputs_(inputs) {
-    if (inputs != nullptr && session_->request().parts() > 1) identities_ = IdentitiesOf(*inputs);
+    if (inputs != nullptr) identities_ = IdentitiesOf(*inputs);
     *result_.summary.mutable_format() = part.format;
     result_.summary.mutable_format()->clear_guessed();  // It makes no part differ from another.
     result_.summary.set_in_place(in_place);

@@ -78,7 +78,14 @@ nlohmann::json Describe(const Record& job) {
   if (job.state() == Record::FAILED) json["error"] = job.error();
   if (job.expires() != 0) json["expires"] = job.expires();
   if (job.keep_last() != 0) json["keep_last"] = job.keep_last();
+  if (!job.run().empty()) json["run"] = job.run();
   return json;
+}
+
+nlohmann::json TextsOf(const std::vector<JobId>& jobs) {
+  nlohmann::json texts = nlohmann::json::array();
+  for (const JobId job : jobs) texts.push_back(IdText(job));
+  return texts;
 }
 
 void AddProgress(const pb::JobProgress& progress, nlohmann::json& json) {
@@ -102,7 +109,10 @@ void AddProgress(const pb::JobProgress& progress, nlohmann::json& json) {
 class JobFilter {
  public:
   explicit JobFilter(HttpQuery query)
-      : team_(query["team"]), dataset_(query["dataset"]), state_(query["state"]) {
+      : team_(query["team"]),
+        dataset_(query["dataset"]),
+        state_(query["state"]),
+        run_(query["run"]) {
     Record job;
     for (int state = Record::State_MIN; !state_.empty() && StateName(job) != state_; ++state) {
       if (state > Record::State_MAX) {
@@ -120,6 +130,7 @@ class JobFilter {
              dataset_ == IdText(input.id());
     };
     return (team_.empty() || team_ == job.team()) && (state_.empty() || state_ == StateName(job)) &&
+           (run_.empty() || run_ == job.run()) &&
            (dataset_.empty() || std::ranges::any_of(job.datasets(), is_wanted));
   }
 
@@ -127,6 +138,7 @@ class JobFilter {
   std::string team_;
   std::string dataset_;
   std::string state_;
+  std::string run_;
 };
 
 class JobApi {
@@ -195,12 +207,17 @@ class JobApi {
     const JobRequest request = co_await ReadJobRequest(*coordinator_, caller, body);
     const nlohmann::json job = Describe(request.job);
     nlohmann::json preview = DescribeSources(request.job);
-    for (const char* field : {"team", "datasets", "dataset_ids", "shards", "records", "bytes"}) {
+    for (const char* field :
+         {"team", "datasets", "dataset_ids", "shards", "records", "bytes", "run"}) {
       preview[field] = job.at(field);
     }
     for (const StoredDataset& input : request.inputs) {
       const uint64_t digest = co_await FingerprintOf(*coordinator_, input);
       preview["dataset_digests"].push_back(IdText(digest));
+    }
+    if (request.job.keep_last() != 0) {
+      const Jobs::Replaced replaced = co_await jobs_->ReplacedBy(request.job);
+      preview.update({{"replaces", TextsOf(replaced.older)}, {"twins", TextsOf(replaced.twins)}});
     }
     co_return JsonResponse(preview);
   }
@@ -244,6 +261,7 @@ class JobApi {
       if (needs_spares && job->no_spare()) continue;
       request.set_no_spare(job->no_spare());
       request.set_keep_last(job->keep_last());
+      request.set_run(job->run());
       request.set_expire_after_seconds(job->expire_after_seconds());
       if (std::optional<StoredJob> same = co_await jobs_->FindSame(request)) co_return *same;
     }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <iterator>
 #include <map>
 #include <ranges>
 #include <set>
@@ -69,29 +70,81 @@ std::string StartsText(const Record& job) {
 std::string RequestKey(const Record& job) {
   return keys::Of(
       keys::kRequests,
-      ShortHash(fmt::format("{}{}{}:{}:{}:{}:{}:{}", TeamAndInputs(job),
+      ShortHash(fmt::format("{}{}{}{}:{}:{}:{}:{}:{}", TeamAndInputs(job),
                             MixText(job) + StartsText(job), job.no_spare() ? "/no-spare" : "",
-                            job.epoch(), job.default_shards() ? 0 : job.shards(),
-                            job.expire_after_seconds(), job.keep_last(), job.seed())));
+                            HasNamedRun(job) ? "/run," + ShortHash(job.run()) : "", job.epoch(),
+                            job.default_shards() ? 0 : job.shards(), job.expire_after_seconds(),
+                            job.keep_last(), job.seed())));
 }
 
-// The jobs of one training run. Before stored format 3, all runs on the same datasets shared one.
-std::string SeriesPrefix(const Record& job) {
+// Up to 0.5.0 a run had no name, and was the jobs with the same datasets, mixture and seed. Before
+// stored format 3, all runs on the same datasets shared one prefix.
+std::string OldSeriesPrefix(const Record& job) {
   return keys::Under(keys::kSeries, ShortHash(fmt::format("{}{}:{}", TeamAndInputs(job),
                                                           MixText(job), job.seed())));
 }
 
+// The jobs of one training run that have `keep_last`.
+std::string SeriesPrefix(const Record& job) {
+  if (job.run().empty()) return OldSeriesPrefix(job);
+  return keys::Under(keys::kSeries, ShortHash(fmt::format("{}/{}", job.team(), job.run())));
+}
+
+// Where the jobs are that this one counts against. A run that began before an upgrade goes on
+// under its default name.
+std::set<std::string> PrefixesOfRun(const Record& job) {
+  if (HasNamedRun(job)) return {SeriesPrefix(job)};
+  return {SeriesPrefix(job), OldSeriesPrefix(job)};
+}
+
+Task<std::vector<MetaEntry>> ListSeries(MetaStore& meta, std::set<std::string> prefixes) {
+  std::vector<MetaEntry> entries;
+  for (const std::string& prefix : prefixes) {
+    MetaListing listing = co_await meta.List(prefix, 0);
+    std::ranges::move(listing.entries, std::back_inserter(entries));
+  }
+  co_return entries;
+}
+
+uint64_t NextRank(const std::vector<MetaEntry>& entries) {
+  uint64_t rank = 1;
+  for (const MetaEntry& entry : entries) rank = std::max(rank, StoredId(entry.value) + 1);
+  return rank;
+}
+
+Task<std::vector<StoredJob>> CommittedAmong(Jobs& jobs, std::string team,
+                                            std::vector<MetaEntry> entries) {
+  std::vector<StoredJob> committed;
+  for (const MetaEntry& entry : entries) {
+    std::optional<StoredJob> job = co_await jobs.Get(team, JobId(StoredId(entry.key)));
+    if (job && job->record.state() == Record::COMMITTED) committed.push_back(*std::move(job));
+  }
+  co_return committed;
+}
+
+// A job that goes on after another also descends from that one's ancestors.
+Task<> AddAncestors(Jobs& jobs, Record& job) {
+  if (job.ancestors_size() != 1) co_return;
+  const StoredJob parent = (co_await jobs.Get(JobId(job.ancestors(0)))).value_or(StoredJob());
+  for (const uint64_t id : parent->ancestors() | std::views::take(kAncestorsMax)) {
+    job.add_ancestors(id);
+  }
+}
+
 // An epoch's successors are later in number, and were not submitted before it: a run that goes back
-// to an earlier epoch needs that one too. The last of them says how many are kept. Runs may
-// fork, so an epoch that went on after another succeeds only its ancestors and what they succeed,
-// and is succeeded only by its descendants.
+// to an earlier epoch needs that one too. The last of them says how many are kept. Forks share
+// their default name, so under that name an epoch that went on after another succeeds only its
+// ancestors and what they succeed.
 bool IsSucceeded(const Record& job, const std::vector<StoredJob>& series) {
   const auto is_later = [&](const StoredJob& other) {
     return other->epoch() > job.epoch() && other->series_rank() >= job.series_rank();
   };
+  // 0.5.0 promised that only its descendants would succeed such an epoch.
+  const bool is_old_fork = job.run().empty() && !job.after_request().empty();
   std::set<uint64_t> trunk{job.id()};
   for (const StoredJob& other : series | std::views::filter(is_later)) {
-    if (job.after_request().empty() && other->after_request().empty()) trunk.insert(other->id());
+    if (HasNamedRun(job) || (!is_old_fork && other->after_request().empty()))
+      trunk.insert(other->id());
   }
   const auto is_of_trunk = [&](uint64_t id) { return trunk.contains(id); };
   std::map<uint64_t, uint32_t> successors;
@@ -179,6 +232,7 @@ Event JobEvent(Actor by, const Record& job, std::string_view verb, std::string_v
 Record InBrief(Record job) {
   job.clear_datasets();
   job.clear_seed();
+  job.clear_run();
   job.clear_mix();
   job.clear_list_pieces();
   job.clear_ancestors();
@@ -235,17 +289,9 @@ Task<std::vector<StoredJob>> Jobs::List(const std::string& team) {
 
 Task<std::optional<StoredJob>> Jobs::Create(Record& job, const std::vector<StoredDataset>& inputs,
                                             MetaTransaction transaction) {
-  if (job.ancestors_size() == 1) {
-    const StoredJob parent = (co_await Get(JobId(job.ancestors(0)))).value_or(StoredJob());
-    for (const uint64_t id : parent->ancestors() | std::views::take(kAncestorsMax)) {
-      job.add_ancestors(id);
-    }
-  }
+  co_await AddAncestors(*this, job);
   if (job.keep_last() != 0) {
-    job.set_series_rank(1);
-    for (const MetaEntry& entry : (co_await meta_->List(SeriesPrefix(job), 0)).entries) {
-      job.set_series_rank(std::max(job.series_rank(), StoredId(entry.value) + 1));
-    }
+    job.set_series_rank(NextRank(co_await ListSeries(*meta_, PrefixesOfRun(job))));
   }
   transaction.conditions.push_back({RequestKey(job), 0});
   for (const StoredDataset& input : inputs) {
@@ -326,13 +372,10 @@ Task<bool> Jobs::Remove(StoredJob job, Actor by, std::string why) {
 Task<Jobs::FreedRoom> Jobs::RoomFreedBy(Record job) {
   FreedRoom room;
   if (job.keep_last() == 0) co_return room;
-  std::vector<StoredJob> before;
+  const std::vector<MetaEntry> listed = co_await ListSeries(*meta_, PrefixesOfRun(job));
+  const std::vector<StoredJob> before = co_await CommittedAmong(*this, job.team(), listed);
   std::map<uint64_t, MetaEntry> entries;
-  for (const MetaEntry& entry : (co_await meta_->List(SeriesPrefix(job), 0)).entries) {
-    std::optional<StoredJob> other = co_await Get(job.team(), JobId(StoredId(entry.key)));
-    if (other && other->record.state() == Record::COMMITTED) before.push_back(*std::move(other));
-    entries[StoredId(entry.key)] = entry;
-  }
+  for (const MetaEntry& entry : listed) entries[StoredId(entry.key)] = entry;
   std::vector<StoredJob> after = before;
   after.push_back(StoredJob{job});
   for (const StoredJob& one : before) {
@@ -344,6 +387,29 @@ Task<Jobs::FreedRoom> Jobs::RoomFreedBy(Record job) {
     if (room.claim.puts.size() == kBatchEntries / 2) break;
   }
   co_return room;
+}
+
+Task<Jobs::Replaced> Jobs::ReplacedBy(Record job) {
+  const std::vector<MetaEntry> listed = co_await ListSeries(*meta_, PrefixesOfRun(job));
+  if (std::optional<StoredJob> same = co_await FindSame(job)) {
+    job = std::move(same->record);
+  } else {
+    co_await AddAncestors(*this, job);
+    job.set_series_rank(NextRank(listed));
+  }
+  const std::vector<StoredJob> committed = co_await CommittedAmong(*this, job.team(), listed);
+  std::vector<StoredJob> after = committed;
+  after.push_back(StoredJob{job});
+  Replaced replaced;
+  for (const StoredJob& other : committed) {
+    if (other->id() == job.id()) continue;
+    if (IsSucceeded(other.record, after)) {
+      replaced.older.emplace_back(other->id());
+    } else if (other->epoch() == job.epoch() && MixText(other.record) != MixText(job)) {
+      replaced.twins.emplace_back(other->id());
+    }
+  }
+  co_return replaced;
 }
 
 Task<> Jobs::TrimSeries(std::string prefix, std::function<Task<>(StoredJob&)> announce) {
@@ -360,6 +426,14 @@ Task<> Jobs::TrimSeries(std::string prefix, std::function<Task<>(StoredJob&)> an
     } else if (job->record.state() == Record::COMMITTED) {
       committed.push_back(*std::move(job));
     }
+  }
+  if (committed.empty()) co_return;
+  std::set<std::string> older;
+  for (const StoredJob& job : committed) older.merge(PrefixesOfRun(job.record));
+  older.erase(prefix);
+  std::vector<MetaEntry> listed = co_await ListSeries(*meta_, std::move(older));
+  for (StoredJob& job : co_await CommittedAmong(*this, committed[0]->team(), std::move(listed))) {
+    committed.push_back(std::move(job));
   }
   for (StoredJob& job : committed) {
     if (!IsSucceeded(job.record, committed)) continue;

@@ -48,6 +48,13 @@ pb::JobRecord InBrief(pb::JobRecord job);
 // end.
 std::string HashOfEnd(JobId job);
 
+// Begins the name of a run that its user did not name.
+inline constexpr std::string_view kDefaultRunPrefix = "auto:";
+
+inline bool HasNamedRun(const pb::JobRecord& job) {
+  return !job.run().empty() && !job.run().starts_with(kDefaultRunPrefix);
+}
+
 inline constexpr const char* kBeyondKeepLast = "beyond --keep-last";  // A cause of removal.
 
 // For the audit trail. `verb` is such as "removed".
@@ -103,6 +110,14 @@ class Jobs {
 
   // Of the epochs that keep_last removes because this job commits, and would not otherwise.
   Task<FreedRoom> RoomFreedBy(pb::JobRecord job);
+
+  struct Replaced {
+    std::vector<JobId> older;  // Those that keep_last removes once the job has committed.
+    std::vector<JobId> twins;  // Of its own number, but with other exclusions or amounts.
+  };
+
+  // The epochs of its run that a job takes the place of. The job need not have been stored.
+  Task<Replaced> ReplacedBy(pb::JobRecord job);
 
   // Removes the epochs that keep_last has made too old, among those whose keys are under `prefix`,
   // which is "catalog/series/HASH/". Moves the keys that an earlier release put elsewhere.

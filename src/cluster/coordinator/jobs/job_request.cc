@@ -15,6 +15,8 @@
 #include "cluster/coordinator/jobs/admission.h"
 #include "cluster/coordinator/jobs/mix_fields.h"
 #include "cluster/coordinator/jobs/recipes.h"
+#include "cluster/coordinator/jobs/run_name.h"
+#include "cluster/coordinator/jobs/shared_files.h"
 #include "cluster/coordinator/jobs/stored_lists.h"
 #include "cluster/protocol/ids.h"
 #include "records/format/megatron_index.h"
@@ -54,6 +56,7 @@ pb::JobRecord ReadOptions(const nlohmann::json& body) {
   job.set_expire_after_seconds(
       NumberField(body, "expire_after_seconds", 1, kExpirySecondsMax).value_or(0));
   job.set_keep_last(NumberField(body, "keep_last", 1, kKeepLastMax).value_or(0));
+  job.set_run(RunField(body).value_or(""));
   job.set_no_spare(FlagField(body, "spare") == false);
   MakeJobKey(job.seed(), job.epoch());  // Checks the seed.
   return job;
@@ -80,7 +83,9 @@ struct Draft {
   std::vector<MixSource> sources;
   std::vector<StoredDataset> inputs;  // One for each source. Until it is found, its revision is 0.
   std::map<std::string, std::vector<std::string>>
-      matches{};  // What some patterns are to stand for.
+      matches{};             // What some patterns are to stand for.
+  std::string as_written{};  // See SourcesAsWritten.
+  bool begins_run = true;    // False if its run is known to have other epochs.
 };
 
 bool IsPattern(const MixSource& source) {
@@ -117,6 +122,12 @@ Draft ReadFields(const Principal& caller, const nlohmann::json& body, const MixR
     draft.sources.push_back({.name = name, .named_by = draft.sources.size()});
   }
   draft.inputs.resize(names.size());
+  std::vector<std::string> short_names = names;
+  for (std::string& name : short_names) name = ShortName(name, draft.job.team(), draft.job.team());
+  draft.as_written = SourcesAsWritten(short_names, mix);
+  if (FlagField(body, "new_sources") == true && body.value("after", nlohmann::json()).is_null()) {
+    throw Error(ErrorKind::kInvalid, "new_sources goes with after");
+  }
   const nlohmann::json matches = body.value("matches", nlohmann::json::object());
   if (!matches.is_object())
     throw Error(ErrorKind::kInvalid, R"(matches must be like {{"web-*": ["web-de", "web-en"]}})");
@@ -133,7 +144,7 @@ Draft ReadBody(const Principal& caller, const nlohmann::json& body) {
                "spare",      "repeat",  "weights",       "size",           "records",
                "max_repeat", "holdout", "holdout_by",    "only_holdout",   "consumed",
                "dry_run",    "exclude", "exclude_parts", "exclude_hashes", "after",
-               "recipe",     "matches"});
+               "recipe",     "matches", "run",           "new_sources",    "several_sets"});
   const MixRequest mix = ReadMixFields(body);
   if (mix.recipe) return ReadFields(caller, WithFieldsOf(*mix.recipe, body), mix);
   return ReadFields(caller, body, mix);
@@ -220,6 +231,13 @@ JobRequest Completed(Draft draft) {
   if (draft.mix.recipe) RequireFormat(format, *draft.mix.recipe);
   NumberSets long_lists = AddExclusions(draft.mix, draft.sources, mix);
   CheckExclusions(draft.mix, ExcludedOf(mix, long_lists), draft.sources);
+  if (draft.begins_run) CheckWeightsSurviveExclusions(draft.mix, draft.sources, mix, job.epoch());
+  if (job.run().empty()) job.set_run(DefaultRunName(job.seed(), draft.as_written, mix));
+  for (int index = 0; const StoredDataset& dataset : draft.inputs) {
+    const uint64_t found = draft.sources[index].fingerprint;
+    mix.mutable_sources(index++)->set_fingerprint(found != 0 ? found
+                                                             : dataset->contents().fingerprint());
+  }
   if (IsWorthKeeping(mix)) *job.mutable_mix() = mix;
   for (size_t index = 0; index < draft.inputs.size(); ++index) {
     const pb::Amount stored = AmountOf(0, BytesAsStored(draft.inputs[index]->contents()));
@@ -260,7 +278,8 @@ Task<> AddAfter(CoordinatorContext& coordinator, const Principal& caller, nlohma
                 Draft& draft) {
   if (!body["after"].is_string())
     throw Error(ErrorKind::kInvalid, "after must be JOB or JOB:POSITION");
-  body.erase("dry_run");
+  const bool others_are_new = FlagField(body, "new_sources") == true;
+  for (const char* field : {"dry_run", "run", "new_sources", "several_sets"}) body.erase(field);
   if (body.contains("exclude_hashes")) {  // It is one request, whether or not the lists were sent.
     body.erase("exclude_parts");
     body["exclude"] = Hex(Sha256(PackSets(*draft.mix.exclude)));
@@ -279,8 +298,26 @@ Task<> AddAfter(CoordinatorContext& coordinator, const Principal& caller, nlohma
       co_return;
     }
   }
+  earlier.value().others_are_new = others_are_new;
   draft.job.add_ancestors(StoredId(earlier.value().job));
   draft.mix.after = std::make_shared<EarlierEpoch>(std::move(earlier.value()));
+}
+
+// As for the inputs of `shuffle`, whoever gives several weights or repeats has counted the sets.
+std::vector<DatasetInSet> SetsOf(const Draft& draft) {
+  const size_t values = std::max(draft.mix.repeats.size(), draft.mix.weights.size());
+  std::vector<DatasetInSet> sets;
+  for (size_t index = 0; const MixSource& source : draft.sources) {
+    const size_t counted = values == draft.sources.size() ? index : source.named_by;
+    sets.push_back({source.name, draft.inputs[index++], values > 1 ? counted : 0});
+  }
+  return sets;
+}
+
+Task<bool> HasEpochs(Jobs& jobs, const pb::JobRecord& next) {
+  co_return std::ranges::any_of(co_await jobs.List(next.team()), [&](const StoredJob& job) {
+    return job->run() == next.run() && !IsAborted(job.record);
+  });
 }
 
 }  // namespace
@@ -291,6 +328,10 @@ Task<JobRequest> ReadJobRequest(CoordinatorContext& coordinator, const Principal
   co_await AddStoredLists(coordinator, draft.job.team(), body, draft.mix);
   if (!body.value("after", nlohmann::json()).is_null())
     co_await AddAfter(coordinator, caller, body, draft);
+  if (!draft.mix.recipe && FlagField(body, "several_sets") != true)
+    co_await RefuseSharedFiles(coordinator, SetsOf(draft));
+  if (draft.mix.exclude && !draft.mix.weights.empty() && HasNamedRun(draft.job))
+    draft.begins_run = !co_await HasEpochs(coordinator.catalog.jobs, draft.job);
   if (!draft.mix.NeedsFingerprints() && !draft.mix.exclude) co_return Completed(std::move(draft));
   const bool compares = draft.mix.NeedsFingerprints() || draft.inputs.size() > 1;
   for (size_t index = 0; compares && index < draft.inputs.size(); ++index) {
@@ -313,11 +354,10 @@ std::optional<JobRequest> RecallJobRequest(const Datasets& datasets, const Princ
     if (body.contains(field)) return std::nullopt;
   }
   Draft draft = ReadBody(caller, body);
-  for (size_t index = 0; const MixSource& source : draft.sources) {
-    std::optional<StoredDataset> dataset = datasets.Recall(caller, source.name);
-    if (!dataset) return std::nullopt;
-    draft.inputs[index++] = std::move(*dataset);
-  }
+  if (draft.sources.size() > 1) return std::nullopt;  // Their files may have to be compared.
+  std::optional<StoredDataset> dataset = datasets.Recall(caller, draft.sources[0].name);
+  if (!dataset) return std::nullopt;
+  draft.inputs[0] = std::move(*dataset);
   return Completed(std::move(draft));
 }
 

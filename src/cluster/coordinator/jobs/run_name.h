@@ -1,0 +1,25 @@
+// The name of a training run, which says which epochs `keep_last` counts together.
+// docs/commands.md defines it.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "records/order/mix_request.h"
+
+namespace eshuf {
+
+// The field `run` of a request. Throws kInvalid.
+std::optional<std::string> RunField(const nlohmann::json& body);
+
+// The datasets or patterns of a request, and how much of each it asks for, as they were written.
+std::string SourcesAsWritten(std::span<const std::string> names, const MixRequest& request);
+
+// For a request that names no run. Stored jobs have this name, so it must never change. Only the
+// holdout of `mix` counts, which may be inherited.
+std::string DefaultRunName(std::string_view seed, std::string_view sources_as_written,
+                           pb::Mixture mix);
+
+}  // namespace eshuf
