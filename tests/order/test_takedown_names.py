@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from eshuf import Client, RefusedError, open_folder
 from harness import add_team, write_records
 
 
@@ -211,3 +212,41 @@ def test_a_folder_must_have_records_of_a_source_with_exclusions(eshuf, tmp_path)
     write_records(inputs[0], sorted(records))
     assert "no record of its input 1" in eshuf.fail(*shuffle(3, "--after", tmp_path / "0"))
     assert "not made of these inputs" in eshuf.fail(*shuffle(3, "--after", tmp_path / "1"))
+
+
+def test_a_takedown_outlasts_a_new_version_under_a_new_name(cluster, name, tmp_path):
+    cluster.run("dataset", "add", name, "-", input=lines("web", 100).encode())
+    cluster.run("dataset", "add", f"{name}-v2", "-", input=lines("web", 101).encode())
+    (tmp_path / "list").write_text(f"{name}:3\n")
+    first = cluster.shuffle(name, "--seed=1", "--exclude", tmp_path / "list")
+    request = f"{name}-v2", "--seed=1", "--epoch=1", "--after", first
+    assert "--new-sources" in cluster.fail("submit", *request)
+    second = cluster.shuffle(*request, "--new-sources")
+    assert len(cluster.run("cat", second).splitlines()) == 101
+
+    client, options = Client(cluster.url, cluster.token), {"seed": 1, "epoch": 1, "after": first}
+    with pytest.raises(RefusedError, match="new_sources"):
+        client.submit(f"{name}-v*", **options)
+    assert client.submit(f"{name}-v*", new_sources=True, **options).name == second
+
+
+@pytest.mark.parametrize("writer", ["shuffle", "get", "export"])
+def test_a_folder_knows_the_records_that_it_did_not_take(cluster, name, tmp_path, writer):
+    records = lines("web", 100).encode().splitlines(keepends=True)
+    write_records(tmp_path / name, records)
+    (tmp_path / "list").write_text(f"{name}:3\n")
+    request = name, "--seed=1", "--repeat=0.1", "--exclude", tmp_path / "list"
+    if writer == "shuffle":
+        cluster.run("shuffle", *request, "-o", "e0", cwd=tmp_path)
+    else:
+        cluster.run("dataset", "add", name, tmp_path / name)
+        to = ["-o"] if writer == "get" else []
+        cluster.run(writer, cluster.shuffle(*request), *to, tmp_path / "e0")
+    next_one = "shuffle", name, "--seed=1", "--epoch=1", "--after=./e0", "-o"
+    cluster.run(*next_one, "same", cwd=tmp_path)
+    assert records[3] not in [*open_folder(tmp_path / "same")]
+
+    other = records.index(max({*records} - {*open_folder(tmp_path / "e0")}))
+    records[3], records[other] = records[other], records[3]
+    write_records(tmp_path / name, records)
+    assert "not made of these inputs" in cluster.fail(*next_one, "changed", cwd=tmp_path)

@@ -2,7 +2,6 @@
 
 import contextlib
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from decimal import Decimal
 from typing import Any, NamedTuple, TypeAlias, TypedDict
 
 from eshuf.arguments import dataset_names
@@ -39,16 +38,21 @@ Mixtures: TypeAlias = Callable[[int], Mixture] | Sequence[Mixture] | Mapping[int
 
 
 class _Plan(NamedTuple):
-    """Of one epoch. Its `match` and `ends` cover those before it too."""
+    """Of one epoch. Its `match` covers those before it too."""
 
     fields: Fields  # Without exclusions.
     preview: Fields
     match: Match
-    ends: dict[str, Decimal]  # By the datasets' digests.
+
+
+_BEFORE_THE_FIRST = _Plan({}, {"consumed_after": {}}, {"patterns": {}, "digests": {}})
 
 
 class PhasedSeries(Series):
-    """An epoch's request depends on no job, so all ranks and any resumed run agree."""
+    """An epoch's request depends on no job, so all ranks and any resumed run agree.
+
+    The cluster's dry run of each epoch says where the next one starts.
+    """
 
     _changes_mixture = True
 
@@ -138,10 +142,9 @@ class PhasedSeries(Series):
         return self._plans[max(number, 0)]
 
     def _plan_next(self, *, is_past: bool) -> _Plan:
-        last = (
-            self._plans[-1] if self._plans else _Plan({}, {}, {"patterns": {}, "digests": {}}, {})
-        )
-        fields = self._fields | self._phase(len(self._plans))
+        last = self._plans[-1] if self._plans else _BEFORE_THE_FIRST
+        consumed = last.preview["consumed_after"]
+        fields = self._fields | self._phase(len(self._plans)) | {"consumed": consumed}
         patterns = list(filter(is_pattern, fields["datasets"]))
         if is_past and self._must_have_matched and not self._given.keys() >= set(patterns):
             raise ValueError(
@@ -154,13 +157,7 @@ class PhasedSeries(Series):
         if is_past:  # An earlier stage may have read it, and later epochs go on after that.
             require_same_records(self._noted, preview)
         parts = partly_taken(preview)
-        self._require_unchanged((name for name in parts if parts[name] not in last.ends), preview)
-        ends, fields["consumed"] = dict(last.ends), []
-        for digest, source in zip(preview["dataset_digests"], preview["sources"], strict=True):
-            start = last.ends.get(digest, Decimal(0))
-            fields["consumed"].append(f"{start:f}")
-            source["start"] = float(start)
-            ends[digest] = max(start + Decimal(str(source["repeat"])), ends.get(digest, start))
+        self._require_unchanged((name for name in parts if parts[name] not in consumed), preview)
         partly_used = {*last.match.get("partly_used", ()), *parts.values()}
         match = {
             "request": self._key,
@@ -168,7 +165,7 @@ class PhasedSeries(Series):
             "digests": last.match["digests"] | digests_in(preview),
             "partly_used": sorted(partly_used),
         }
-        return _Plan(fields, preview, match, ends)
+        return _Plan(fields, preview, match)
 
     def _phase(self, number: int) -> Fields:
         if number == len(self._phases):

@@ -215,6 +215,7 @@ class JobApi {
       const uint64_t digest = co_await FingerprintOf(*coordinator_, input);
       preview["dataset_digests"].push_back(IdText(digest));
     }
+    if (request.consumed_after) preview["consumed_after"] = request.consumed_after->Json();
     if (request.job.keep_last() != 0) {
       const Jobs::Replaced replaced = co_await jobs_->ReplacedBy(request.job);
       preview.update({{"replaces", TextsOf(replaced.older)}, {"twins", TextsOf(replaced.twins)}});

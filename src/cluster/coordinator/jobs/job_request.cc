@@ -85,7 +85,8 @@ struct Draft {
   std::map<std::string, std::vector<std::string>>
       matches{};             // What some patterns are to stand for.
   std::string as_written{};  // See SourcesAsWritten.
-  bool begins_run = true;    // False if its run is known to have other epochs.
+  std::optional<Consumed> consumed{};
+  bool begins_run = true;  // False if its run is known to have other epochs.
 };
 
 bool IsPattern(const MixSource& source) {
@@ -122,6 +123,7 @@ Draft ReadFields(const Principal& caller, const nlohmann::json& body, const MixR
     draft.sources.push_back({.name = name, .named_by = draft.sources.size()});
   }
   draft.inputs.resize(names.size());
+  draft.consumed = ConsumedByDigest(body);
   std::vector<std::string> short_names = names;
   for (std::string& name : short_names) name = ShortName(name, draft.job.team(), draft.job.team());
   draft.as_written = SourcesAsWritten(short_names, mix);
@@ -227,6 +229,7 @@ JobRequest Completed(Draft draft) {
     source.whole = AmountOf(dataset->contents().records(), dataset->contents().bytes());
   }
   pb::JobRecord& job = draft.job;
+  if (draft.consumed) draft.mix.consumed = draft.consumed->StartsOf(draft.sources);
   pb::Mixture mix = ResolveMixture(draft.mix, draft.sources, job.epoch());
   if (draft.mix.recipe) RequireFormat(format, *draft.mix.recipe);
   NumberSets long_lists = AddExclusions(draft.mix, draft.sources, mix);
@@ -238,6 +241,7 @@ JobRequest Completed(Draft draft) {
     mix.mutable_sources(index++)->set_fingerprint(found != 0 ? found
                                                              : dataset->contents().fingerprint());
   }
+  if (draft.consumed) draft.consumed->Add(mix);
   if (IsWorthKeeping(mix)) *job.mutable_mix() = mix;
   for (size_t index = 0; index < draft.inputs.size(); ++index) {
     const pb::Amount stored = AmountOf(0, BytesAsStored(draft.inputs[index]->contents()));
@@ -257,7 +261,8 @@ JobRequest Completed(Draft draft) {
   }
   return {.job = std::move(job),
           .inputs = std::move(draft.inputs),
-          .long_lists = std::move(long_lists)};
+          .long_lists = std::move(long_lists),
+          .consumed_after = std::move(draft.consumed)};
 }
 
 Task<Draft> ReadAndFind(Host& host, Datasets& datasets, const Principal& caller,
@@ -332,8 +337,9 @@ Task<JobRequest> ReadJobRequest(CoordinatorContext& coordinator, const Principal
     co_await RefuseSharedFiles(coordinator, SetsOf(draft));
   if (draft.mix.exclude && !draft.mix.weights.empty() && HasNamedRun(draft.job))
     draft.begins_run = !co_await HasEpochs(coordinator.catalog.jobs, draft.job);
-  if (!draft.mix.NeedsFingerprints() && !draft.mix.exclude) co_return Completed(std::move(draft));
-  const bool compares = draft.mix.NeedsFingerprints() || draft.inputs.size() > 1;
+  const bool needs_fingerprints = draft.mix.NeedsFingerprints() || draft.consumed;
+  if (!needs_fingerprints && !draft.mix.exclude) co_return Completed(std::move(draft));
+  const bool compares = needs_fingerprints || draft.inputs.size() > 1;
   for (size_t index = 0; compares && index < draft.inputs.size(); ++index) {
     draft.sources[index].fingerprint = co_await FingerprintOf(coordinator, draft.inputs[index]);
   }
@@ -354,7 +360,8 @@ std::optional<JobRequest> RecallJobRequest(const Datasets& datasets, const Princ
     if (body.contains(field)) return std::nullopt;
   }
   Draft draft = ReadBody(caller, body);
-  if (draft.sources.size() > 1) return std::nullopt;  // Their files may have to be compared.
+  // Several datasets' files may have to be compared.
+  if (draft.sources.size() > 1 || draft.consumed) return std::nullopt;
   std::optional<StoredDataset> dataset = datasets.Recall(caller, draft.sources[0].name);
   if (!dataset) return std::nullopt;
   draft.inputs[0] = std::move(*dataset);

@@ -8,6 +8,7 @@
 #include "cluster/coordinator/catalog/datasets.h"
 #include "cluster/coordinator/catalog/records.h"
 #include "cluster/coordinator/context/context.h"
+#include "records/order/consumed.h"
 #include "records/order/number_set.h"
 #include "runtime/base/task.h"
 #include "runtime/io/host.h"
@@ -17,7 +18,8 @@ namespace eshuf {
 struct JobRequest {
   pb::JobRecord job;  // All that the request and its datasets decide.
   std::vector<StoredDataset> inputs;
-  NumberSets long_lists;  // For PutLists.
+  NumberSets long_lists;                     // For PutLists.
+  std::optional<Consumed> consumed_after{};  // If the request gave `consumed` by digests.
 };
 
 // Throws kInvalid, kNotFound for a dataset that the caller cannot see, and kConflict for one that

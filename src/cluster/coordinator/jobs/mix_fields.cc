@@ -42,6 +42,12 @@ std::vector<std::string> DecimalsField(const Json& body, const char* name) {
 
 }  // namespace
 
+std::optional<Consumed> ConsumedByDigest(const Json& body) {
+  const auto field = body.find("consumed");
+  if (field == body.end() || !field->is_object()) return std::nullopt;
+  return Consumed(*field);
+}
+
 MixRequest ReadMixFields(const Json& body) {
   const Json size = body.value("size", Json());
   const Json by = body.value("holdout_by", Json());
@@ -55,7 +61,8 @@ MixRequest ReadMixFields(const Json& body) {
           by.is_null() ? std::nullopt : std::optional<std::string>(by.is_string() ? by : ""),
       .only_holdout = FlagField(body, "only_holdout").value_or(false),
       .repeat_max = DecimalField(body, "max_repeat"),
-      .consumed = DecimalsField(body, "consumed")};
+      .consumed =
+          ConsumedByDigest(body) ? std::vector<std::string>() : DecimalsField(body, "consumed")};
   if (size.is_string()) ParseEpochSize(size.get<std::string>(), request);
   if (NumberSets excluded = ReadExcluded(body); !excluded.empty()) {
     request.exclude = std::make_shared<NumberSets>(std::move(excluded));

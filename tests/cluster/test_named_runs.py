@@ -1,0 +1,114 @@
+"""A run's name says which epochs `keep_last` counts together."""
+
+import itertools
+
+import pytest
+
+from eshuf import Client, RefusedError
+from harness import add_team, wait_until
+
+RECORDS = b"".join(b"%d\n" % number for number in range(100))
+
+
+@pytest.fixture
+def team(cluster, name):
+    (team := add_team(cluster, name)).run("dataset", "add", "web", "-", input=RECORDS)
+    return team
+
+
+@pytest.fixture
+def client(cluster, team):
+    return Client(cluster.url, team.token)
+
+
+def await_epochs(team, wanted, *filters):
+    def listed():
+        return sorted(job["epoch"] for job in team.json("jobs", *filters)["jobs"])
+
+    wait_until(lambda: listed() == wanted, f"the epochs {wanted} are left")
+
+
+def test_a_named_run_keeps_its_last_epochs_whatever_they_hold(team, tmp_path):
+    team.run("dataset", "add", "code", "-", input=b"code\n")
+    (tmp_path / "list").write_text("web:3\n")
+    other = team.shuffle("web", "--seed=1")
+    changes = [
+        ["web", "--seed=1"],
+        ["web", "--seed=1", "--exclude", tmp_path / "list"],
+        ["web", "--seed=1", "--after", f"{other}:50"],
+        ["web", "code", "--seed=2", "--repeat=0.5,2"],
+    ]
+    for number, flags in enumerate(changes):
+        job = team.shuffle(*flags, "--epoch", number, "--run=big/7 b", "--keep-last=1")
+        await_epochs(team, [number], "--run=big/7 b")
+    assert team.json("status", job)["run"] == "big/7 b"
+    assert team.json("status", other)["state"] == "committed"
+
+
+def test_runs_that_differ_only_in_name_or_team_leave_each_other_alone(cluster, team, name):
+    (stranger := add_team(cluster, f"{name}-2")).run("dataset", "add", "web", "-", input=RECORDS)
+    request = "web", "--seed=1", "--keep-last=1"
+    others = [team.shuffle(*request, *run) for run in (["--run=slow"], [])]
+    stranger.shuffle(*request, "--run=fast")
+    assert team.shuffle(*request, "--run=fast") not in others
+    for number in 1, 2:
+        team.shuffle(*request, "--run=fast", "--epoch", number)
+    await_epochs(team, [0, 0, 2])
+    await_epochs(stranger, [0])
+
+
+def test_a_reader_finds_the_epoch_of_any_run(cluster, team):
+    job = team.shuffle("web", "--seed=1", "--run=main", "--keep-last=2")
+    reader = Client(cluster.url, team.json("team", "token", team.name, "--read-only")["token"])
+    assert reader.submit("web", seed=1).name == job
+
+
+@pytest.mark.parametrize("run", ["", "x" * 201, "two\nlines", 7])
+def test_a_name_is_a_line_of_text(client, run):
+    with pytest.raises(RefusedError, match="a run's name"):
+        client.submit("web", seed=1, run=run)
+
+
+def test_an_epoch_with_after_goes_once_its_run_goes_on_without(team):
+    flags = "web", "--seed=1", "--repeat=0.5", "--keep-last=1"
+    team.shuffle(*flags, "--epoch=1", "--after", team.shuffle(*flags))
+    team.shuffle(*flags, "--epoch=2")
+    await_epochs(team, [2])
+
+
+def test_a_run_stays_one_when_its_pattern_matches_more(team, client):
+    options = {"seed": 1, "keep_last": 2, "weights": [1], "records": 50}
+    team.shuffle("w*", "--seed=1", "--keep-last=2", "--weights=1", "--records=50")
+    for number in 1, 2, 3:
+        team.run("dataset", "add", f"web{number}", "-", input=b"more %d\n" % number)
+        next(client.epochs("w*", [number], **options))
+    await_epochs(team, [2, 3])
+
+
+@pytest.mark.parametrize("run", [None, "main"])
+@pytest.mark.parametrize("mixture", [None, [{"repeat": [x / 10]} for x in (1, 2, 3)]])
+def test_a_run_that_resumes_with_takedowns_and_no_match_stays_one(team, client, run, mixture):
+    options = {"seed": 1, "keep_last": 2, "run": run, "mixture": mixture}
+    for number in range(3):
+        next(client.epochs("web", [number], exclude={"web": range(number + 1)}, **options))
+    await_epochs(team, [1, 2])
+
+
+def test_a_run_that_goes_back_removes_its_epochs_from_after_the_checkpoint(team, client):
+    run = {"seed": 1, "keep_last": 2}
+    first, *_ = itertools.islice(client.epochs("web", range(6), **run), 3)
+    assert 3 in [job["epoch"] for job in team.json("jobs")["jobs"]]
+    list(client.epochs("web", range(6), exclude={"web": [0]}, match=first.match, **run))
+    await_epochs(team, [4, 5])
+
+
+def test_a_dry_run_names_the_epochs_that_it_would_replace(client):
+    run = {"seed": 1, "keep_last": 2, "run": "main"}
+    jobs = [client.submit("web", epoch=number, **run) for number in range(2)]
+    for job in jobs:
+        job.wait()
+    previews = [client.dry_run("web", epoch=number, exclude=["web:3"], **run) for number in (1, 2)]
+    assert [(each["replaces"], each["twins"]) for each in previews] == [
+        ([], [jobs[1].name]),
+        ([jobs[0].name], []),
+    ]
