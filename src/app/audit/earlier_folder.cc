@@ -61,12 +61,15 @@ void TraceFolder(const Manifest& manifest, const Inputs& inputs, uint64_t memory
                 earlier.job);
   };
   std::list<Source> sources = ReadSources(inputs);
+  const bool has_fingerprints = SourcesText(manifest.mix).has_value();
   Manifest listed = manifest;
   if (listed.mix.sources().empty()) ListFirstSources(sources, listed);
   MixedEpoch mixed(listed, inputs.format, earlier.long_lists);
   for (pb::Mixture::Source& source : *listed.mix.mutable_sources()) {
-    const auto same = std::ranges::find(sources, source.records(),
-                                        [](const Source& each) { return each.digest.records; });
+    const auto same = std::ranges::find_if(sources, [&](const Source& each) {
+      return has_fingerprints ? each.digest.Fingerprint() == source.fingerprint()
+                              : each.digest.records == source.records();
+    });
     require(same != sources.end());
     source.set_fingerprint(same->digest.Fingerprint());
     ForEachInputRecord(same->inputs, std::bind_front(&MixedEpoch::AddInput, &mixed));
@@ -93,10 +96,11 @@ void TraceFolder(const Manifest& manifest, const Inputs& inputs, uint64_t memory
   require(output.sums == input.sums && output.placed == input.placed);
   for (size_t index = 0; const pb::Mixture::Source& source : listed.mix.sources()) {
     const uint64_t excluded = source.excluded().records();
-    if (is_seen[index++] || excluded == 0 || excluded == source.records()) continue;
+    if (is_seen[index++] || has_fingerprints || excluded == 0 || excluded == source.records())
+      continue;
     throw Error(ErrorKind::kInvalid,
                 "{} has no record of its input {}, so nothing shows that its exclusions still mean "
-                "the same records. Write it again with a repeat that takes a few, or give "
+                "the same records. Write it again with the same command, or give "
                 "--consumed and --exclude instead",
                 earlier.job, index);
   }

@@ -177,6 +177,9 @@ void LookUpFolder(const LocalShuffleOptions& next, const Inputs& inputs,
                 earlier.job, kDatasetCardName);
   }
   manifest.mix = *mix;
+  if (const auto sources = ReadFile(JoinPath(earlier.job, kSourcesName))) {
+    ReadSourcesText(*sources, manifest.mix);
+  }
   earlier.recipe = {.seed = manifest.seed, .epoch = manifest.epoch, .mix = manifest.mix};
   earlier.records = manifest.records;
   CheckCanFollow(earlier, next.seed, next.epoch);

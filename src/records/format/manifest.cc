@@ -134,4 +134,32 @@ std::optional<pb::Mixture> MixWithStarts(const Manifest& manifest,
   }
 }
 
+std::optional<std::string> SourcesText(const pb::Mixture& mix) {
+  if (!ChangesAnything(mix)) return std::nullopt;
+  std::string text = R"({"eshuf_sources": 1, "sources": [)";
+  for (std::string_view separator; const pb::Mixture::Source& source : mix.sources()) {
+    if (source.fingerprint() == 0) return std::nullopt;
+    text += fmt::format("{}\n  {{\"digest\": \"{:016x}\"}}", separator, source.fingerprint());
+    separator = ",";
+  }
+  return text + "\n]}\n";
+}
+
+void ReadSourcesText(std::string_view text, pb::Mixture& mix) {
+  try {
+    const auto root = nlohmann::json::parse(text);
+    if (CountAt(root, "eshuf_sources") != 1) {
+      throw Error(ErrorKind::kInvalid, "its version needs a newer eshuf");
+    }
+    if (std::ssize(root.at("sources")) != mix.sources_size()) {
+      throw Error(ErrorKind::kInvalid, "it lists other sources than the manifest");
+    }
+    for (int index = 0; const nlohmann::json& source : root.at("sources")) {
+      mix.mutable_sources(index++)->set_fingerprint(DigestIn(source));
+    }
+  } catch (const std::exception& error) {
+    throw Error(ErrorKind::kInvalid, "{} cannot be read: {}", kSourcesName, error.what());
+  }
+}
+
 }  // namespace eshuf

@@ -16,6 +16,7 @@ namespace eshuf {
 inline constexpr std::string_view kManifestName = "_manifest.json";
 inline constexpr std::string_view kOldManifestName = "manifest.json";  // Written up to 0.5.0.
 inline constexpr std::string_view kIndexName = "_index";
+inline constexpr std::string_view kSourcesName = "_sources";
 inline constexpr std::string_view kDatasetCardName = ".huggingface.yaml";
 
 // What an unfinished output holds: that of one process, and that of an export.
@@ -66,5 +67,13 @@ std::string StartsComment(const Manifest& manifest);
 // The mixture with its starts, or no value if the folder does not tell them. Throws kInvalid.
 std::optional<pb::Mixture> MixWithStarts(const Manifest& manifest,
                                          const std::optional<std::string>& card);
+
+// A mixture may leave records out, so its folder cannot show what its sources were. This is the
+// text of the file kSourcesName, with their fingerprints. No value if the manifest has no mixture,
+// or a fingerprint is unknown, as for an epoch of 0.5.0.
+std::optional<std::string> SourcesText(const pb::Mixture& mix);
+
+// Gives the sources of `mix` the fingerprints in that text. Throws kInvalid.
+void ReadSourcesText(std::string_view text, pb::Mixture& mix);
 
 }  // namespace eshuf

@@ -177,7 +177,7 @@ void RefuseDisguisedSources(const EarlierEpoch& earlier, const pb::Mixture& mix)
               "the run of {} has used, excluded or held out some records of sources that no input "
               "equals: {}. Those would come if a changed copy, or a part, is among the inputs that "
               "it does not know: {}. Name each such source too, unchanged and as one input, with a "
-              "repeat that takes a few of its records. If all those inputs are other data, or "
+              "small repeat. If all those inputs are other data, or "
               "you exclude records by their new numbers, add --new-sources (new_sources in HTTP "
               "and Python)",
               earlier.job, fmt::join(at_stake, ", "), fmt::join(unknown, ", "));

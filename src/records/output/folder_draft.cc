@@ -81,7 +81,8 @@ void RemoveDraft(const std::string& draft) {
 
 // In the order in which they move up. The manifest is last: without it a folder is no output.
 std::vector<std::string> FilesOf(const std::string& manifest_json) {
-  std::vector<std::string> names = {std::string(kIndexName), std::string(kDatasetCardName)};
+  std::vector<std::string> names = {std::string(kIndexName), std::string(kSourcesName),
+                                    std::string(kDatasetCardName)};
   std::ranges::move(ShardFileNames(ParseManifest(manifest_json)), std::back_inserter(names));
   names.emplace_back(kManifestName);
   return names;
@@ -242,6 +243,7 @@ void FolderDraft::MoveUp() {
   moving_up_ = true;
   for (const std::string& name : FilesOf(ReadFile(JoinPath(draft_, kManifestName)).value_or(""))) {
     if (name == kManifestName) posix::SyncFolder(path_);
+    if (name == kSourcesName && !posix::Status(JoinPath(draft_, name))) continue;
     posix::Rename(JoinPath(draft_, name), JoinPath(path_, name));
   }
 }

@@ -168,7 +168,8 @@ void S3Draft::RemoveShards() const {
   if (FindManifest(folder_)) return;
   std::vector<S3Location> written;
   for (const std::string& name : storage.Names(folder_)) {
-    if (name.starts_with("shard-") || name == kIndexName || name == kDatasetCardName) {
+    if (name.starts_with("shard-") || name == kIndexName || name == kSourcesName ||
+        name == kDatasetCardName) {
       written.push_back(S3Location::Parse(JoinPath(folder_, name)));
     }
   }

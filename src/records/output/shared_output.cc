@@ -323,6 +323,10 @@ void SharedOutput::PublishCard() const {
   PublishText(kDatasetCardName, DatasetCardYaml(plan_.format(), manifest_, lone_cr));
 }
 
+void SharedOutput::PublishSources() const {
+  if (const auto text = SourcesText(plan_.mix())) PublishText(kSourcesName, *text);
+}
+
 void SharedOutput::PublishIndexFromNotes() const {
   std::vector<std::optional<pb::WrittenShard>> ahead(ShardsAtOnce(folder()));
   const WrittenShardSource noted = [&](uint64_t shard) {
@@ -354,6 +358,7 @@ void SharedOutput::Finish() const {
   try {
     if (!was_finished) {
       PublishIndexFromNotes();
+      PublishSources();
       PublishCard();
       PublishText(kManifestName, ManifestJson(manifest_));
     }
@@ -364,6 +369,7 @@ void SharedOutput::Finish() const {
   Storage& storage = StorageFor(folder());
   if (was_finished) {
     FitIndexToShards();
+    PublishSources();
     PublishCard();
   }
   static_cast<void>(RemoveUnfinishedFiles());

@@ -70,6 +70,7 @@ class SharedOutput {
   void Publish(std::string_view name, const std::function<void(FileWriter&)>& fill) const;
   void PublishText(std::string_view name, std::string_view text) const;
   void PublishCard() const;
+  void PublishSources() const;
   void PublishIndexFromNotes() const;
   void FitIndexToShards() const;
   [[nodiscard]] bool RemoveUnfinishedFiles() const;
