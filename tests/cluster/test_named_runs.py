@@ -21,6 +21,10 @@ def client(cluster, team):
     return Client(cluster.url, team.token)
 
 
+def commit(team, *request):
+    return team.json("submit", *request, "--wait")["job"]
+
+
 def await_epochs(team, wanted, *filters):
     def listed():
         return sorted(job["epoch"] for job in team.json("jobs", *filters)["jobs"])
@@ -31,7 +35,7 @@ def await_epochs(team, wanted, *filters):
 def test_a_named_run_keeps_its_last_epochs_whatever_they_hold(team, tmp_path):
     team.run("dataset", "add", "code", "-", input=b"code\n")
     (tmp_path / "list").write_text("web:3\n")
-    other = team.shuffle("web", "--seed=1")
+    other = commit(team, "web", "--seed=1")
     changes = [
         ["web", "--seed=1"],
         ["web", "--seed=1", "--exclude", tmp_path / "list"],
@@ -39,7 +43,7 @@ def test_a_named_run_keeps_its_last_epochs_whatever_they_hold(team, tmp_path):
         ["web", "code", "--seed=2", "--repeat=0.5,2"],
     ]
     for number, flags in enumerate(changes):
-        job = team.shuffle(*flags, "--epoch", number, "--run=big/7 b", "--keep-last=1")
+        job = commit(team, *flags, "--epoch", number, "--run=big/7 b", "--keep-last=1")
         await_epochs(team, [number], "--run=big/7 b")
     assert team.json("status", job)["run"] == "big/7 b"
     assert team.json("status", other)["state"] == "committed"
@@ -48,17 +52,17 @@ def test_a_named_run_keeps_its_last_epochs_whatever_they_hold(team, tmp_path):
 def test_runs_that_differ_only_in_name_or_team_leave_each_other_alone(cluster, team, name):
     (stranger := add_team(cluster, f"{name}-2")).run("dataset", "add", "web", "-", input=RECORDS)
     request = "web", "--seed=1", "--keep-last=1"
-    others = [team.shuffle(*request, *run) for run in (["--run=slow"], [])]
-    stranger.shuffle(*request, "--run=fast")
-    assert team.shuffle(*request, "--run=fast") not in others
+    others = [commit(team, *request, *run) for run in (["--run=slow"], [])]
+    commit(stranger, *request, "--run=fast")
+    assert commit(team, *request, "--run=fast") not in others
     for number in 1, 2:
-        team.shuffle(*request, "--run=fast", "--epoch", number)
+        commit(team, *request, "--run=fast", "--epoch", number)
     await_epochs(team, [0, 0, 2])
     await_epochs(stranger, [0])
 
 
 def test_a_reader_finds_the_epoch_of_any_run(cluster, team):
-    job = team.shuffle("web", "--seed=1", "--run=main", "--keep-last=2")
+    job = commit(team, "web", "--seed=1", "--run=main", "--keep-last=2")
     reader = Client(cluster.url, team.json("team", "token", team.name, "--read-only")["token"])
     assert reader.submit("web", seed=1).name == job
 
@@ -71,14 +75,14 @@ def test_a_name_is_a_line_of_text(client, run):
 
 def test_an_epoch_with_after_goes_once_its_run_goes_on_without(team):
     flags = "web", "--seed=1", "--repeat=0.5", "--keep-last=1"
-    team.shuffle(*flags, "--epoch=1", "--after", team.shuffle(*flags))
-    team.shuffle(*flags, "--epoch=2")
+    commit(team, *flags, "--epoch=1", "--after", commit(team, *flags))
+    commit(team, *flags, "--epoch=2")
     await_epochs(team, [2])
 
 
 def test_a_run_stays_one_when_its_pattern_matches_more(team, client):
     options = {"seed": 1, "keep_last": 2, "weights": [1], "records": 50}
-    team.shuffle("w*", "--seed=1", "--keep-last=2", "--weights=1", "--records=50")
+    commit(team, "w*", "--seed=1", "--keep-last=2", "--weights=1", "--records=50")
     for number in 1, 2, 3:
         team.run("dataset", "add", f"web{number}", "-", input=b"more %d\n" % number)
         next(client.epochs("w*", [number], **options))

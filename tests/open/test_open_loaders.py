@@ -129,16 +129,3 @@ def test_a_run_that_ends_after_saving_a_look_loses_no_batch(dataset):
     with contextlib.suppress(RuntimeError), the_bug():
         second.load_state_dict(first.state_dict())
         assert len([*second]) == 10
-
-
-@open_bug("without the run's match, an epoch with other exclusions may be another run's")
-def test_phases_remove_their_epochs_from_before_a_takedown(cluster, name):
-    cluster.run("dataset", "add", name, "-", input=b"".join(b"%d\n" % x for x in range(100)))
-    options = {"seed": name, "keep_last": 2, "mixture": [{"repeat": [x / 10]} for x in (1, 2, 3)]}
-    for number in range(3):
-        client = Client(cluster.url, cluster.token)
-        next(client.epochs(name, [number], exclude={name: range(number + 1)}, **options))
-    left = [job["epoch"] for job in cluster.json("jobs")["jobs"] if job["seed"] == name]
-    assert {1, 2} <= {*left}
-    with the_bug():
-        assert sorted(left) == [1, 2]

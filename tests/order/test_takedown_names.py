@@ -186,7 +186,7 @@ def test_beside_a_recipe_an_unknown_name_cannot_borrow_a_list(cluster, name, tmp
         assert "the recipe excludes other records" in said
 
 
-def test_a_folder_must_have_records_of_a_source_with_exclusions(eshuf, tmp_path):
+def test_a_folder_without_fingerprints_needs_records_of_a_source_with_exclusions(eshuf, tmp_path):
     records = [b"web %d\n" % i for i in range(1000)]
     inputs = (
         write_records(tmp_path / "web.txt", records),
@@ -210,6 +210,9 @@ def test_a_folder_must_have_records_of_a_source_with_exclusions(eshuf, tmp_path)
     eshuf.run(*shuffle(1, "--exclude", takedown, "--repeat=0.01,1"))
     eshuf.run(*shuffle(2, "--after", tmp_path / "1"))
     write_records(inputs[0], sorted(records))
+    for folder in tmp_path / "0", tmp_path / "1":
+        assert "not made of these inputs" in eshuf.fail(*shuffle(3, "--after", folder))
+        (folder / "_sources").unlink()  # 0.5.0 wrote none.
     assert "no record of its input 1" in eshuf.fail(*shuffle(3, "--after", tmp_path / "0"))
     assert "not made of these inputs" in eshuf.fail(*shuffle(3, "--after", tmp_path / "1"))
 

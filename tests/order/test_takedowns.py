@@ -37,7 +37,7 @@ def test_a_source_that_was_loaded_again_is_refused(lab, between):
     lab.add(web=WEB, code=CODE, copy=WEB)
     job = lab.make(["web"], "--exclude", lab.listing([("web", 3)]))[0]
     if between:
-        job = lab.make([between], *after(job, 1), alone=["--new-sources"] * (between == "code"))[0]
+        job = lab.make([between], *after(job, 1), *["--new-sources"] * (between == "code"))[0]
         job = lab.make([between], *after(job, 2))[0]
     reload(lab, web=[*WEB, b"one more\n"])
     flags = [f"--seed={SEED}", *after(job, 3)]
@@ -49,7 +49,7 @@ def test_a_source_that_was_loaded_again_is_refused(lab, between):
     ]
     assert all("web has other records" in error for error in errors), errors
     lab.add(anew=[*WEB, b"one more\n"])
-    assert len(lab.make(["anew"], *flags[1:], alone=["--new-sources"])[1].splitlines()) == 41
+    assert len(lab.make(["anew"], *flags[1:], "--new-sources")[1].splitlines()) == 41
     reload(lab, web=WEB)
     assert WEB[3] not in lab.make(["web"], *flags[1:])[1]
 
@@ -90,7 +90,7 @@ def test_a_folder_that_cannot_tell_a_new_source_from_a_changed_one_is_refused(
 ):
     lab.add(web=WEB, code=CODE, new=lines(range(5)))
     job = lab.make(["web"], "--exclude", lab.listing(excluded), f"--repeat={repeat}")[0]
-    lab.make(["code"], *after(job, 1), alone=["--new-sources"])
+    lab.make(["code"], *after(job, 1), "--new-sources")
     flags = ["-o", "out", f"--seed={SEED}", *after(lab.out, 2)]
     assert "but not its name" in lab.team.fail("shuffle", "code", "new", *flags, cwd=lab.folder)
     lab.run("shuffle", "code", "new", "--dry-run", "--new-sources", *flags)

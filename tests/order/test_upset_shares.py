@@ -41,7 +41,7 @@ def test_a_file_is_known_through_a_link(days):
 
 def test_shared_files_can_be_asked_for(days):
     for request in ["day-*", "--several-sets"], ["day-0", "day-1", "--repeat=1,1"]:
-        assert len(days.run("cat", days.team.shuffle(*request)).splitlines()) == 300
+        assert days.team.json("submit", *request, "--wait")["records"] == 300
     assert len(days.client.submit(["day-0", "day-0"], seed=1).wait()) == 200
     for options in {}, {"mixture": [{}]}:
         epoch = next(days.client.epochs("day-*", [0], seed=1, several_sets=True, **options))
@@ -76,10 +76,10 @@ def test_sources_that_share_a_weight_count_together(lab):
 
 def test_a_takedown_stops_no_run_that_has_begun(lab):
     lab.add(web=WEB, code=CODE)
-    names, request = ["web", "code"], ["--weights=70,30", "--run=main"]
+    names, request = ["web", "code"], ["--seed=42", "--weights=70,30", "--run=main", "--wait"]
     takedown = "--exclude", lab.listing(("web", n) for n in range(90))
-    first = lab.team.shuffle(*names, "--seed=42", *request)
-    again = lab.team.shuffle(*names, "--seed=42", *request, *takedown)
+    first = lab.team.json("submit", *names, *request)["job"]
+    again = lab.team.json("submit", *names, *request, *takedown)["job"]
     lab.client.submit(recipe=lab.client.job(again).recipe()).wait()
     for place in ["--epoch=1"], ["--epoch=1", f"--after={first}:5"], ["--consumed=0.5,0.5"]:
         lab.make(names, "--weights=70,30", *takedown, *place)

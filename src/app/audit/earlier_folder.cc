@@ -66,11 +66,10 @@ void TraceFolder(const Manifest& manifest, const Inputs& inputs, uint64_t memory
   if (listed.mix.sources().empty()) ListFirstSources(sources, listed);
   MixedEpoch mixed(listed, inputs.format, earlier.long_lists);
   for (pb::Mixture::Source& source : *listed.mix.mutable_sources()) {
-    const auto same = std::ranges::find_if(sources, [&](const Source& each) {
-      return has_fingerprints ? each.digest.Fingerprint() == source.fingerprint()
-                              : each.digest.records == source.records();
-    });
+    const auto same = std::ranges::find(sources, source.records(),
+                                        [](const Source& each) { return each.digest.records; });
     require(same != sources.end());
+    require(!has_fingerprints || same->digest.Fingerprint() == source.fingerprint());
     source.set_fingerprint(same->digest.Fingerprint());
     ForEachInputRecord(same->inputs, std::bind_front(&MixedEpoch::AddInput, &mixed));
     sources.erase(same);

@@ -9,10 +9,10 @@
 
 namespace eshuf {
 
-// Finds the folder's sources among `inputs`, which are from ListSources, and proves the choice as
-// an audit would. It goes by the fingerprints in the manifest's mixture, or else by counts of
-// records. It fills in the mixture and the last number of `earlier`, whose job is the folder.
-// Throws kInvalid if no choice fits.
+// Picks the folder's sources among `inputs`, which are from ListSources, by their counts of
+// records. It proves the choice by any fingerprints in the manifest's mixture, and as an audit
+// would. It fills in the mixture and the last number of `earlier`, whose job is the folder. Throws
+// kInvalid if no choice fits.
 void TraceFolder(const Manifest& manifest, const Inputs& inputs, uint64_t memory_bytes,
                  EarlierEpoch& earlier);
 

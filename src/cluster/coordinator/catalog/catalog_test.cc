@@ -102,8 +102,10 @@ class CatalogTest : public testing::Test {
     return Run(catalog_.jobs.Create(job, {dataset}, {}));
   }
 
-  StoredJob CommitInSeries(const StoredDataset& dataset, const std::string& seed, uint64_t epoch) {
+  StoredJob CommitInSeries(const StoredDataset& dataset, const std::string& seed, uint64_t epoch,
+                           const std::string& run = "") {
     pb::JobRecord job;
+    job.set_run(run);
     job.set_team("team");
     job.set_seed(seed);
     job.set_epoch(epoch);
@@ -360,6 +362,18 @@ TEST_F(CatalogTest, SeriesThatAnEarlierReleaseKeptTogetherAreParted) {
   TrimAllSeries();
   EXPECT_TRUE(IsFinished(OwnerId(jobs[0]->id())));
   EXPECT_FALSE(IsFinished(OwnerId(jobs[1]->id())));
+}
+
+TEST_F(CatalogTest, ARunFromBeforeRunsHadNamesGoesOnUnderItsDefaultName) {
+  const StoredDataset dataset = AddDataset("a");
+  const StoredJob old = CommitInSeries(dataset, "x", 0);
+  const StoredJob named = CommitInSeries(dataset, "x", 1, "main");
+  TrimAllSeries();
+  EXPECT_FALSE(IsFinished(OwnerId(old->id())));
+  CommitInSeries(dataset, "x", 2, "auto:1");
+  TrimAllSeries();
+  EXPECT_TRUE(IsFinished(OwnerId(old->id())));
+  EXPECT_FALSE(IsFinished(OwnerId(named->id())));
 }
 
 TEST_F(CatalogTest, ALongHeaderIsKeptOutOfListingsAndEndsWithItsDataset) {
