@@ -97,6 +97,7 @@ class Training:
             position, carry = self._read(job, stream)
             run.stop(position)
             request = {"after": job if position is None else f"{job}:{position}"}
+            request["new_sources"] = True  # The datasets are no copies of each other.
             if stop.is_set():
                 break
         self._delete(f"/v1/jobs/{job}")
@@ -112,6 +113,8 @@ class Training:
         is_rest = may_finish and draw.random() < 0.3
         names = run.names if is_rest else draw.sample(list(self.datasets), draw.randint(1, 3))
         exclude = {x: draw.sample(range(run.sources[x].count), draw.randint(1, 20)) for x in names}
+        if epoch == 0:  # A first epoch may exclude only a tenth of a weighted source.
+            exclude = {x: exclude[x][: run.sources[x].count // 10] for x in names}
         request: dict[str, Any] = {"datasets": names, "seed": run.seed, "epoch": epoch}
         request |= {"exclude": exclude, "spare": draw.random() < 0.5}
         repeats: dict[str, Fraction | None] = dict.fromkeys(names)

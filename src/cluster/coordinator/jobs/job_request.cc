@@ -333,18 +333,28 @@ Task<JobRequest> ReadJobRequest(CoordinatorContext& coordinator, const Principal
   co_await AddStoredLists(coordinator, draft.job.team(), body, draft.mix);
   if (!body.value("after", nlohmann::json()).is_null())
     co_await AddAfter(coordinator, caller, body, draft);
-  if (!draft.mix.recipe && FlagField(body, "several_sets") != true)
-    co_await RefuseSharedFiles(coordinator, SetsOf(draft));
   if (draft.mix.exclude && !draft.mix.weights.empty() && HasNamedRun(draft.job))
     draft.begins_run = !co_await HasEpochs(coordinator.catalog.jobs, draft.job);
   const bool needs_fingerprints = draft.mix.NeedsFingerprints() || draft.consumed;
-  if (!needs_fingerprints && !draft.mix.exclude) co_return Completed(std::move(draft));
-  const bool compares = needs_fingerprints || draft.inputs.size() > 1;
+  const bool compares = needs_fingerprints || (draft.mix.exclude && draft.inputs.size() > 1);
   for (size_t index = 0; compares && index < draft.inputs.size(); ++index) {
     draft.sources[index].fingerprint = co_await FingerprintOf(coordinator, draft.inputs[index]);
   }
+  std::vector<DatasetInSet> sets;
+  if (!draft.mix.recipe && FlagField(body, "several_sets") != true) sets = SetsOf(draft);
   JobRequest request;
-  co_await coordinator.host.Offload([&] { request = Completed(std::move(draft)); });
+  const auto complete = [&] { request = Completed(std::move(draft)); };
+  if (needs_fingerprints || draft.mix.exclude) {
+    co_await coordinator.host.Offload(complete);
+  } else {
+    complete();
+  }
+  // A job that exists is found even while the lists of its datasets' files cannot be read.
+  const Result<> compared = co_await Try(RefuseSharedFiles(coordinator, std::move(sets)));
+  if (compared.Is(ErrorKind::kUnavailable)) {
+    if (co_await coordinator.catalog.jobs.FindSame(request.job)) co_return request;
+  }
+  if (!compared.ok()) throw Error(compared.error());
   co_return request;
 }
 
