@@ -1,7 +1,6 @@
 // Machines that stop with notice, are in maintenance, or are gone for so long that they are
 // forgotten.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -122,40 +121,6 @@ Task<> GiveNoticeAndStay(Cluster& cluster, ApiClient& api) {
 }
 
 TEST(Notice, LapsesUnlessItIsRepeated) { PlaySeeds({.machines = 3}, GiveNoticeAndStay); }
-
-Task<> StopEverything(Cluster& cluster, ApiClient& api) {
-  co_await AddDataset(api, "data", 100'000, 10);
-  TaskGroup nodes(cluster.client);
-  for (size_t host = 0; host < cluster.coordinators.size(); ++host)
-    nodes.Spawn(StopMetadataHost(cluster, host, 3s));
-  for (size_t machine = 0; machine < cluster.plan.machines; ++machine)
-    nodes.Spawn(Leave(cluster, machine, 3s));
-  co_await nodes.Join();
-}
-
-TEST(Notice, WaitsForNothingWhenTheWholeClusterStops) {
-  for (const uint32_t coordinators : {1, 2, 3})
-    PlaySeeds({.coordinators = coordinators}, StopEverything);
-}
-
-// The drains cannot end, since they wait for the dead machine.
-Task<> StopUntidily(Cluster& cluster, ApiClient& api) {
-  co_await AddDataset(api, "data", 100'000, 10);
-  co_await Maintain(api, "m1w0", 1h);
-  WorkerOn(cluster, 0).Halt(true);
-  co_await cluster.client.Sleep(3s);
-  TaskGroup nodes(cluster.client);
-  for (size_t host = 0; host < cluster.coordinators.size(); ++host)
-    nodes.Spawn(StopMetadataHost(cluster, host, 33s));
-  for (const size_t machine : {2, 3}) nodes.Spawn(Leave(cluster, machine, 33s));
-  co_await cluster.client.Sleep(30s);
-  co_await Leave(cluster, 1, 3s);
-  co_await nodes.Join();
-}
-
-TEST(Notice, TheWholeClusterStopsBesideADeadNodeAndALateOneInMaintenance) {
-  PlaySeeds({.machines = 4, .coordinators = 3}, StopUntidily);
-}
 
 Task<> LeaveBeforeASuccessorIsUp(bool with_a_metadata_host, Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 100'000, 10);
@@ -356,10 +321,8 @@ Task<> LeaveAfterARestart(Cluster& cluster, ApiClient& api) {
   co_await LeaveForGood(cluster, 1);
 }
 
-// Expected to fail, see journal/bugs/later-notices-run-out.md.
-TEST(OpenBug, ANoticeWaitsForNoMachineThatLeftBeforeTheCoordinatorsRestarted) {
-  const std::string violation = Play(1, {.machines = 4}, LeaveAfterARestart).violation;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "the drain");
+TEST(Notice, WaitsForNoMachineThatLeftBeforeTheCoordinatorsRestarted) {
+  PlaySeeds({.machines = 4}, LeaveAfterARestart);
 }
 
 // The caches are more than the healer looks at at once.

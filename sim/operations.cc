@@ -171,8 +171,8 @@ LeavingNode AsLeaving(const Cluster& cluster, const Machine& machine) {
 
 Task<> GiveNotice(Cluster& cluster, LeavingNode node) {
   RpcClient rpc(cluster.client, MakeClusterPass(std::string(kSecret)));
-  NoticeGiver notice(rpc, std::move(node));
-  co_await notice.Give(24h);
+  NoticeGiver notice(rpc, std::move(node), 24h);
+  co_await notice.Give();
 }
 
 Task<> GiveNotice(Cluster& cluster, const Machine& machine) {

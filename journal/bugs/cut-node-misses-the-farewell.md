@@ -10,3 +10,5 @@
 Hosts without the flag could wait 30 s for a silent node, but that would slow their restart beside every node that has just died, and a longer cut would show the same.
 
 **Test.** `OpenBug.AClusterStopsSoonAlthoughNodesAreBrieflyCutOff` is expected to fail.
+
+**Closed** when [the farewells were deleted](../saying-stop.md).

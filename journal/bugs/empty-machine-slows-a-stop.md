@@ -12,3 +12,5 @@ A host without the flag could stay until its coordinator has given the worker up
 and lets the others give up where they now wait, which was too much to change untested by others just before a release.
 
 **Test.** `OpenBug.AClusterStopsSoonBesideANodeThatStopsAtOnce` is expected to fail.
+
+**Closed** when [the farewells were deleted](../saying-stop.md).

@@ -12,3 +12,5 @@
 
 **Cost.** Of four machines that reboot with notice, the second may stop while the first is still away, and leave two copies, as if both had stopped together. Only a coordinator's memory knows who has left, so after its restart
 such a notice still moves its data and then runs out. `OpenBug.ANoticeWaitsForNoMachineThatLeftBeforeTheCoordinatorsRestarted` shows that. A cure must store departures in the register.
+
+**Closed.** The register now has each worker's notice. See `Notice.WaitsForNoMachineThatLeftBeforeTheCoordinatorsRestarted`.

@@ -11,3 +11,5 @@ If the drain needs that host's etcd, it waits for the host's return, and its not
 Workers could report their node's notice in their heartbeats. That changes the protocol, and was not built.
 
 **Test.** `OpenBug.AHostThatHasJustStartedWaitsForANodeWhoseWorkersAreHeard` is expected to fail.
+
+**Closed** when [the farewells were deleted](../saying-stop.md).

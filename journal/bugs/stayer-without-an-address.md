@@ -12,3 +12,5 @@ The holders took that for a stop of the cluster, and the dataset was lost.
 **Test.** `test_a_brief_absence_beside_a_new_coordinator_is_no_stop`. `OpenBug.AClusterStopsSoonBesideADeadWorkerAndANewCoordinator` shows the cost, and is expected to fail.
 
 **Cost.** A stop of the whole cluster can take the whole notice if a worker is down and a coordinator has just restarted, as it does when Slurm signals every process.
+
+**Closed** when [the farewells were deleted](../saying-stop.md).

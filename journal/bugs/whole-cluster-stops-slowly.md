@@ -34,3 +34,5 @@ No data is at risk, and SIGINT ends it. `tests/open/test_open_stopping.py` is ex
 **One more.** With a dead host and a dead worker, the two waits of 30 s came one after the other, which `Stopping.NodesThatAreSignalledTogetherStopInSeconds` showed.
 Workers are now asked as soon as most hosts have said farewell.
 That uncovered another: the first nodes to learn of the stop left at once, and the rest waited 30 s for them. They now stay one more second.
+
+**Closed** when [the farewells were deleted](../saying-stop.md).

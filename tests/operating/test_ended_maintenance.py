@@ -8,7 +8,7 @@ import pytest
 from harness import wait_until
 
 
-@pytest.mark.parametrize("lasted", [4, 4.7, 5.4])  # Nodes ask about it every 2 s.
+@pytest.mark.parametrize("lasted", [4, 4.7, 5.4])
 def test_a_drain_outlasts_a_coordinators_pause(make_nodes, lasted):
     def log_of(index):
         return (nodes.folder / f"n{index}.log").read_text()

@@ -1,4 +1,4 @@
-"""A node that drains at SIGTERM uses its notice, unless it knows that there is no need."""
+"""A node that drains at SIGTERM uses its notice, unless the operator has excused it."""
 
 import os
 import shutil
@@ -9,7 +9,7 @@ import time
 import pytest
 
 import reference
-from harness import wait_until
+from harness import add_team, wait_until
 
 RECORDS = [b"%d\n" % number for number in range(1000)]
 
@@ -48,21 +48,23 @@ def start(make_nodes):
             node.wait()
 
 
-@pytest.mark.parametrize("lacking", ["a successor", "the coordinator too", "it as well, later"])
-def test_a_notice_waits_for_what_comes_in_time(start, lacking):
-    nodes = start(named=1, workers=2)
-    if lacking == "the coordinator too":
-        nodes.running[0].terminate()
-        await_stop(nodes, 0)
+@pytest.mark.parametrize("host_stops", ["never", "before", "with them", "later"])
+def test_a_notice_waits_for_a_successor_whenever_the_host_restarts(start, host_stops):
+    def stop_host_if(moment):
+        if host_stops == moment:
+            nodes.running[0].terminate()
+            await_stop(nodes, 0)
+
+    nodes = start(named=1, workers=2, hosts_notice=0)
+    stop_host_if("before")
     for index in 1, 2:
         nodes.running[index].terminate()
+    stop_host_if("with them")
     with pytest.raises(subprocess.TimeoutExpired):
         nodes.running[1].wait(20)
-    if lacking == "it as well, later":
-        nodes.running[0].terminate()
-        await_stop(nodes, 0)
-    if lacking != "a successor":
-        launch(nodes, 0)
+    stop_host_if("later")
+    if host_stops != "never":
+        launch(nodes, 0, notice=0)
     launch(nodes, 3)
     await_stop(nodes, 1, 2)
     for index in 1, 2:
@@ -74,35 +76,49 @@ def test_a_notice_waits_for_what_comes_in_time(start, lacking):
     assert nodes.run("cat", job) == b"".join(reference.shuffle(RECORDS, "1"))
 
 
-@pytest.mark.parametrize("named", [1, 3])
-def test_nodes_that_are_all_stopped_at_once_wait_for_nothing(start, named):
-    nodes = start(named, workers=2)
-    for node in nodes.running.values():
-        node.terminate()
-    await_stop(nodes, *nodes.running)
-    assert "the whole cluster is stopping" in log_of(nodes, named)
-
-
 @pytest.mark.parametrize("hosts_notice", [0, 3000])
-@pytest.mark.parametrize("children_too", [False, True])
-def test_so_do_they_beside_hosts_that_do_not_drain_and_as_slurm_signals_them(
-    start, hosts_notice, children_too
-):
-    nodes = start(3, workers=2, hosts_notice=hosts_notice)
-    roles = ["workers", "coordinators", "etcd"] if children_too else []
+def test_after_cluster_stop_nodes_stop_one_by_one_and_later_drain_again(start, hosts_notice):
+    nodes = start(named=3, workers=2, hosts_notice=hosts_notice)
+    assert nodes.json("cluster", "stop") == {"seconds": 600, "unreached": [], "all_known": True}
+    for index in range(5):
+        nodes.running[index].terminate()
+        await_stop(nodes, index)
+        assert "node_draining" not in log_of(nodes, index)
+    for index in range(5):
+        launch(nodes, index)
+    nodes.await_workers(2)
+    nodes.running[3].terminate()
+    await_stop(nodes, 3)
+    assert "node_drained" in log_of(nodes, 3)
+
+
+def test_cluster_stop_ends_drains_also_after_a_signal_to_every_process(start):
+    nodes = start(named=3, workers=2)
+    roles = "workers", "coordinators", "etcd"
     children = [one for i in nodes.running for role in roles for one in nodes.processes(i, role)]
     for process in *nodes.running.values(), *children:
         os.kill(process.pid, signal.SIGTERM)
+    with pytest.raises(subprocess.TimeoutExpired):
+        nodes.running[3].wait(10)
+    nodes.run("cluster", "stop")
     await_stop(nodes, *nodes.running)
 
 
-def test_the_hosts_wait_for_a_node_that_is_signalled_a_little_late(start):
-    nodes = start(named=1, workers=2)
-    for index in 0, 1:
+def test_cluster_stop_names_what_it_did_not_reach_and_needs_no_quorum(start):
+    nodes = start(named=3, workers=2)
+    for index in 1, 2, 3:
+        nodes.running[index].send_signal(signal.SIGINT)
+        await_stop(nodes, index)
+    said = nodes.fail("cluster", "stop")
+    assert [index for index in range(5) if nodes.host(index) in said] == [1, 2, 3]
+    for index in 0, 4:
         nodes.running[index].terminate()
-    time.sleep(8)
-    nodes.running[2].terminate()
-    await_stop(nodes, *nodes.running)
+        await_stop(nodes, index)
+
+
+def test_only_the_administrator_stops_a_cluster(cluster, name):
+    assert add_team(cluster, name).request("POST", "/v1/cluster/stop", {}).status == 403
+    assert cluster.json("cluster", "stop")["unreached"] == []
 
 
 def test_a_host_stays_while_drains_need_its_member_of_etcd(start):
@@ -134,24 +150,12 @@ def test_a_maintenance_that_has_just_ended_excuses_no_drain(start):
         nodes.running[1].wait(4)
 
 
-def test_nodes_in_maintenance_can_be_stopped_after_the_metadata_hosts(start):
+def test_a_node_in_maintenance_stops_without_a_drain(start):
     nodes = start(named=1, workers=1)
     nodes.run("maintain", nodes.json("workers")["workers"][0]["name"], "--for=1h")
-    for index in 0, 1:
-        nodes.running[index].terminate()
-        await_stop(nodes, index)
-
-
-def test_also_if_one_of_three_is_back_without_a_quorum(start):
-    nodes = start(named=3, workers=2)
-    nodes.run("maintain", f"{nodes.host(3)}-worker-0", "--for=1h")
-    for index in range(3):
-        nodes.running[index].terminate()
-    await_stop(nodes, *range(3))
-    launch(nodes, 0)
-    time.sleep(4)
-    nodes.running[3].terminate()
-    await_stop(nodes, 3)
+    nodes.running[1].terminate()
+    await_stop(nodes, 1)
+    assert any(nodes.folder.glob("n1/worker-0/blobs/*/block-*"))
 
 
 def test_a_node_that_holds_nothing_needs_no_coordinator_to_stop(make_nodes):

@@ -9,8 +9,8 @@ from open_bugs import within
 from harness import wait_until
 
 
-def launch(nodes, index, workers=1, notice=840):
-    flags = f"--workers={workers}", f"--machine=m{index}", f"--drain-on-term={notice}"
+def launch(nodes, index, workers=1):
+    flags = f"--workers={workers}", f"--machine=m{index}", "--drain-on-term=840"
     nodes.launch(index, "--listen", nodes.host(index), *flags)
 
 
@@ -22,10 +22,10 @@ def stops_within(seconds, node):
 def start(make_nodes):
     made = []
 
-    def start(named, hosts_notice=840):
+    def start(named):
         made.append(nodes := make_nodes(named=named))
         for index in range(named):
-            launch(nodes, index, 0, hosts_notice)
+            launch(nodes, index, 0)
         for index in range(named, named + 3):
             launch(nodes, index)
         nodes.await_workers(3)
@@ -49,22 +49,6 @@ def test_a_host_stays_for_a_drain_that_it_hears_of_late(start):
     time.sleep(8)
     holder.send_signal(signal.SIGCONT)
     assert not stops_within(5, host)
-
-
-def test_a_brief_absence_beside_a_new_coordinator_is_no_stop(start):
-    nodes = start(1, hosts_notice=0)
-    launch(nodes, 4)
-    nodes.await_workers(4)
-    time.sleep(3)
-    stayer = nodes.processes(4, "workers")[0]
-    stayer.pause()
-    nodes.processes(0, "coordinators")[0].kill()
-    time.sleep(4)
-    for index in range(4):
-        nodes.running[index].terminate()
-    nodes.running[0].wait()
-    stayer.resume()
-    assert not stops_within(35, nodes.running[1])
 
 
 def test_a_drained_host_takes_no_last_copy_away(start):

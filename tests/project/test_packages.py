@@ -3,13 +3,14 @@
 import gzip
 import itertools
 import re
+import signal
 import subprocess
 import sys
 
 import pytest
 
 import made_up
-from harness import BINARY, ROOT, assert_output, write_records
+from harness import BINARY, ROOT, assert_output, wait_until, write_records
 
 
 def output_of(*command, **options):
@@ -127,3 +128,27 @@ def test_the_slurm_script_gives_a_requeued_job_a_new_folder_and_flags_their_defa
     assert "export ESHUF_URL=http://a:7400" in node()
     for flags in ["--port", "8400"], ["--port=8400"]:
         assert "export ESHUF_URL=http://a:8400" in node(*flags, "--workers=2")
+
+
+@pytest.mark.parametrize("warned", [False, True])
+def test_the_slurm_script_announces_the_stop_before_it_ends_the_nodes(tmp_path, warned):
+    log = tmp_path / "log"
+    programs = {
+        "scontrol": "echo a",
+        "srun": f"trap 'echo ended >>{log}; exit 7' TERM; echo began >>{log}\n"
+        "while sleep 0.05; do :; done",
+        "eshuf": f'[ $1 = token ] && echo T || echo "$* $ESHUF_URL $ESHUF_TOKEN" >>{log}',
+    }
+    for name, text in programs.items():
+        (tmp_path / name).write_text(f"#!/bin/sh\n{text}\n")
+        (tmp_path / name).chmod(0o755)
+    job = {"SLURM_JOB_ID": "42", "SLURM_JOB_NODELIST": "a", "SLURM_CPUS_ON_NODE": "1"}
+    command = ["bash", ROOT / "packaging/eshuf.sbatch", "secret", "local", "--plain-http"]
+    with subprocess.Popen(command, env={"PATH": f"{tmp_path}:/usr/bin:/bin"} | job) as script:
+        wait_until(log.exists, "the nodes run")
+        if warned:
+            script.send_signal(signal.SIGUSR1)
+            wait_until(lambda: "stop" in log.read_text(), "the stop is announced")
+        script.terminate()
+    stops = ["cluster stop http://a:7400 T"] * (1 + warned)
+    assert (log.read_text().splitlines(), script.returncode) == (["began", *stops, "ended"], 7)

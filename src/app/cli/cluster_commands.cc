@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
@@ -6,6 +7,7 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
+#include "app/cli/api_command.h"
 #include "app/cli/commands.h"
 #include "app/cli/option_checks.h"
 #include "app/launch/children.h"
@@ -132,8 +134,30 @@ void AddUp(CLI::App& cluster) {
   });
 }
 
+struct NoArguments {};
+
+Task<nlohmann::json> AnnounceStop(ApiClient& api, const NoArguments& /*arguments*/) {
+  co_return co_await api.Post("/v1/cluster/stop", nlohmann::json::object());
+}
+
+void ShowStop(const nlohmann::json& answer) {
+  fmt::print("For {} minutes, SIGTERM stops {} without a drain. Signal the nodes now.\n",
+             answer.at("seconds").get<int>() / 60,
+             answer.at("unreached").empty() ? "any node" : "the nodes that were reached");
+  if (answer.at("all_known") == false)
+    fmt::print("etcd does not answer, so nodes that were not reached may be unknown.\n");
+}
+
+void RequireAllReached(const nlohmann::json& answer) {
+  const std::vector<std::string> unreached = answer.at("unreached");
+  if (unreached.empty()) return;
+  throw Error(ErrorKind::kUnavailable,
+              "not reached: {}. If such a node runs, repeat this command or stop it with SIGINT",
+              fmt::join(unreached, ", "));
+}
+
 void AddCluster(CLI::App& app) {
-  CLI::App& cluster = *app.add_subcommand("cluster", "Run a whole cluster on this machine");
+  CLI::App& cluster = *app.add_subcommand("cluster", "Run a cluster on this machine, or stop one");
   cluster.require_subcommand(1);
   AddUp(cluster);
 
@@ -148,6 +172,9 @@ void AddCluster(CLI::App& app) {
     host->Run(ClusterDown(*host, LaunchFolder(flags->dir)));
     if (flags->json) PrintStatus(*flags);
   });
+
+  AddApiCommand(cluster, "stop", "Tell the nodes of ESHUF_URL that SIGTERM is now a plain stop",
+                std::make_shared<NoArguments>(), AnnounceStop, ShowStop, RequireAllReached);
 }
 
 void AddNode(CLI::App& app) {
@@ -178,7 +205,7 @@ void AddNode(CLI::App& app) {
   node.add_option("--rack", flags->rack, "Machines with one such name may fail together")
       ->check(WithoutControls);
   node.add_option("--drain-on-term", flags->drain_seconds,
-                  "On SIGTERM, drain its workers for at most so long before it stops")
+                  "On SIGTERM, drain for at most so long, unless `cluster stop` came first")
       ->type_name("SECONDS")
       ->take_last()  // So that a user's flags can follow those of the unit or the Slurm script.
       ->transform(WholeNumber(0, kDaySeconds));

@@ -211,16 +211,10 @@ class Node {
 
   // A process that got the signal too is restarted meanwhile.
   Task<> UntilDrained(Settings settings) {
-    const Duration limit = options_->drain_seconds * 1s;
     RpcClient rpc(*host_, MakeClusterPass(secret_));
-    NoticeGiver notice(rpc, AsLeaving(*host_, *folder_, settings));
-    TaskGroup following(*host_);
-    if (limit > 0s) following.Spawn(notice.FollowHosts());
-    co_await UntilInterrupted();
-    following.Cancel();
-    if (LatestInterrupt() != SIGTERM) co_return;
-    Task<> leaving = limit > 0s ? notice.Give(limit) : notice.SayFarewell();
-    co_await Race(*host_, UntilSigint(*host_), std::move(leaving));
+    NoticeGiver notice(rpc, AsLeaving(*host_, *folder_, settings), options_->drain_seconds * 1s);
+    co_await Race(*host_, UntilInterrupted(), notice.FollowHosts());
+    if (LatestInterrupt() == SIGTERM) co_await Race(*host_, UntilSigint(*host_), notice.Give());
   }
 
   RealHost* host_;

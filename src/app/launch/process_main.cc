@@ -177,6 +177,7 @@ void RunCoordinatorProcess(Process& process) {
                              .rack = settings.rack,
                              .secret = process.secret,
                              .copies = settings.copies,
+                             .has_nodes = !settings.local,
                              .address = AddressAt(base, kRpcPort),
                              .address_of_worker = AddressOfWorker,
                              .certificate = CertificateOf(settings)};

@@ -112,6 +112,8 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Disk& disk, Listener& rpc_lis
   TaskGroup services(host);
   services.Spawn(roster.Run());
   services.Spawn(ServeMembership(coordinator));
+  services.Spawn(ServeNotices(coordinator));
+  services.Spawn(ServeReadiness(coordinator));
   services.Spawn(KeepCallingDoubtedWorkers(fleet));
   services.Spawn(board.Run());
   services.Spawn(presence.Run());

@@ -1,4 +1,4 @@
-// The waits of a node that is about to stop, and keeps telling the coordinators so.
+// The waits between `eshuf node` and the coordinators. See notice.proto.
 #pragma once
 
 #include "cluster/protocol/limits.h"
@@ -6,42 +6,33 @@
 
 namespace eshuf {
 
-inline constexpr Duration kNoticePatience = 3s;
+// A node waits this long for a coordinator's reply.
+inline constexpr Duration kNodeCallPatience = 3s;
 
-// A coordinator then answers without the metadata, since other hosts may have stopped already.
+// A coordinator replies without the metadata after this long.
 inline constexpr Duration kNoticeMetadataPatience = 1s;
+
+// Two rounds of a node's calls. An older reply no longer counts, and `eshuf cluster stop` waits
+// this long for a node.
+inline constexpr Duration kNodeRoundsMax = 2 * (kNodeCallPatience + kHeartbeatInterval);
 
 // A notice lapses after this long, since it may arrive after its node has restarted.
 inline constexpr Duration kNoticeRepeatedWithin = 10s;
 
-// From a question until the next has been answered or has failed, unless the node is paused.
-inline constexpr Duration kWordAgeMax = 2 * (kNoticePatience + kHeartbeatInterval);
+// A leaving metadata host waits this long for notices that were sent together with its own, and
+// for a node to hear that its drain has ended.
+inline constexpr Duration kNoticeSpread = 5s;
 
-// Nodes that are stopped within this time are stopped at once. A metadata host stays for so long,
-// unless all have been told to stop.
-inline constexpr Duration kStopSpread = 5s;
+// A leaving metadata host stays for a silent node until the silence has lasted this long.
+inline constexpr Duration kNodeSilenceMax = 30s;
 
-// It waits this long for its coordinator, which is restarted if it got the signal too.
-inline constexpr Duration kOwnCoordinatorPatience = 15s;
+// SIGTERM is a plain stop for this long after `eshuf cluster stop`.
+inline constexpr Duration kPlainStopWithin = 10min;
 
-// Metadata hosts that were not stopped at once with a node may only be restarting for this long.
-inline constexpr Duration kHostRestartMax = 60s;
+// One lost call ends no notice, and no reply outlasts the notice that it answers.
+static_assert(kNodeRoundsMax < kNoticeRepeatedWithin);
 
-// A worker or host that has not said that it stops stays, until it has been silent for this long.
-inline constexpr Duration kStayerSilenceMax = 30s;
-
-// A host that does not drain stays at most this long for a coordinator that lacks the register.
-inline constexpr Duration kFarewellMax = kStayerSilenceMax + (2 * kStopSpread);
-
-// A node that reaches a coordinator has its news within this time.
-inline constexpr Duration kNodesHearWithin = 2 * kHeartbeatInterval;
-
-// Neither side gives up for one lost notice, and no word outlasts the notice that it answers.
-static_assert(kWordAgeMax < kNoticeRepeatedWithin);
-
-static_assert(kNoticeMetadataPatience < kNoticePatience);
-
-// A node that keeps asking is not left without a farewell.
-static_assert(kNoticePatience + kHeartbeatInterval < kStopSpread);
+static_assert(kNoticeMetadataPatience < kNodeCallPatience);
+static_assert(kNodeCallPatience + kHeartbeatInterval < kNoticeSpread);
 
 }  // namespace eshuf

@@ -14,7 +14,6 @@ Task<> ServeLoads(WorkerContext& worker);
 Task<> ServeReads(WorkerContext& worker, Listener& http_listener);
 Task<> ServeRevocations(WorkerContext& worker);
 Task<> ServeFinishedOwners(WorkerContext& worker);
-Task<> ServeNotices(WorkerContext& worker);
 Task<> CollectGarbage(WorkerContext& worker);
 Task<> ScrubBlobs(WorkerContext& worker);
 Task<> TestDisk(WorkerContext& worker);

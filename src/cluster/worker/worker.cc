@@ -216,7 +216,6 @@ Task<> RunWorker(Host& host, Disk& disk, Listener& rpc_listener, Listener& http_
   services.Spawn(ServeReads(worker, http_listener));
   services.Spawn(ServeRevocations(worker));
   services.Spawn(ServeFinishedOwners(worker));
-  services.Spawn(ServeNotices(worker));
   services.Spawn(TestDisk(worker));
   services.Spawn(ScrubBlobs(worker));
   services.Spawn(WatchDiskSpace(worker, disk_silence));

@@ -18,6 +18,8 @@ Task<> ChangeGate::Admit(ApiCall& call) {
   Catalog& catalog = *catalog_;
   // A restore overwrites nothing, and changes nothing once it has ended.
   if (call.request.path == "/v1/restore") co_return;
+  // A stop changes no metadata, and must work without a quorum.
+  if (call.request.path == "/v1/cluster/stop") co_return;
   // Writes are refused anyway, but an answer must not rest on half of the catalog either.
   const auto check = [&] { return RequireNoRestore(catalog.meta); };
   co_await restore_checks_.Get(HashOfRequest(call), check);

@@ -15,6 +15,8 @@ Task<> ServeMetrics(CoordinatorContext& coordinator, const Board& board,
                     const Dispatcher& dispatcher);
 Task<> ServeMixtures(CoordinatorContext& coordinator, const Presence& presence);
 Task<> ServeMembership(CoordinatorContext& coordinator);
+Task<> ServeNotices(CoordinatorContext& coordinator);
+Task<> ServeReadiness(CoordinatorContext& coordinator);
 Task<> ServeEvents(CoordinatorContext& coordinator);
 Task<> ServeLoadApi(CoordinatorContext& coordinator);
 Task<> ServeReadApi(CoordinatorContext& coordinator, const Board& board);

@@ -11,7 +11,6 @@
 #include "cluster/coordinator/http/fields.h"
 #include "cluster/coordinator/restore/revocations.h"
 #include "cluster/coordinator/restore/witness_list.h"
-#include "cluster/protocol/notice_timing.h"
 
 namespace eshuf {
 namespace {
@@ -145,7 +144,6 @@ Task<HttpResponse> SetMaintenance(CoordinatorContext& coordinator, Presence& pre
     co_await meta.Commit(coordinator.catalog.events.Note(event, std::move(change)));
   }
   co_await presence.HaveAllLook();
-  co_await coordinator.host.Sleep(kNodesHearWithin);  // This host may be about to stop.
   co_return JsonResponse(*answer);
 }
 

@@ -19,6 +19,7 @@ struct CoordinatorOptions {
   std::string secret;
   uint32_t copies = 2;  // Of epochs.
   Duration forget_after = kForgetAfterDefault;
+  bool has_nodes = true;  // False under `eshuf cluster up`, where SIGTERM never drains.
 
   // How other coordinators reach the RPC listener: "HOST:PORT". If empty, the listener's address.
   std::string address;

@@ -264,6 +264,7 @@ void Roster::FollowRegister() {
     member.site = Site::Of(entry);
     if (known != members_.end()) continue;
     member.heartbeat.mutable_peer()->set_id(id);
+    member.gave_notice = entry.gave_notice();
     member.heard = started_;
     member.silent_ticks = ticks_;
     Review(member);

@@ -76,6 +76,7 @@ bool WorkerList::EnrolOne(const Member& member, std::vector<WorkerId>& silent,
   const Site origin = is_known ? Site::Of(entry) : member.site;
   const bool has_moved = entry.name() != member.name() || origin != member.site;
   NoteReplaceable(member, is_known, silent, members);
+  entry.set_gave_notice(member.gave_notice);
   if (!has_moved) return displaces;
   NoteReboot(entries_, members, origin.kernel_mark, member.site.kernel_mark);
   Describe(member, entry);

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/protocol/readiness.pb.h"
+#include "cluster/protocol/timing.h"
+#include "cluster/reader/fresh_answers.h"
 #include "cluster/reader/ticket.h"
 #include "cluster/worker/read/bearer_leases.h"
 #include "cluster/worker/read/records.h"
@@ -19,6 +22,17 @@ uint64_t ReadsMax(const WorkerContext& worker) {
   return std::min(worker.memory.DownloadsMax(), OpenRequestsMax(worker.host.network()));
 }
 
+// Throws kUnavailable unless this worker takes data, and the cluster can lose the next machine.
+Task<> RequireReady(WorkerContext& worker) {
+  pb::AskReadiness question;
+  question.set_worker(worker.id);
+  question.set_incarnation(worker.incarnation);
+  auto answer = co_await Try(worker.coordinators.Ask<pb::Readiness>(question));
+  // The error may name addresses, which a caller without a token is not told.
+  const std::string problem = answer.ok() ? answer.value().problem() : "no coordinator can tell";
+  if (!problem.empty()) throw Error(ErrorKind::kUnavailable, "not ready: {}", problem);
+}
+
 class ReadService {
  public:
   ReadService(EpochAccess& epochs, uint64_t reads_max)
@@ -26,13 +40,18 @@ class ReadService {
         worker_(&epochs.worker()),
         records_(epochs),
         bearers_(epochs),
-        readers_(reads_max) {
+        readers_(reads_max),
+        probes_(worker_->host, kPauseBeforeRetry) {
     worker_->server.set_bearer_check(std::bind_front(&BearerLeases::Confirm, &bearers_));
   }
 
   Task<> Answer(const HttpRequest& request, HttpReply& reply) {
     std::string_view path = request.path;
     if (path == "/healthz") co_return co_await reply.Send({.body = "ok\n"});
+    if (path == "/readyz") {
+      co_await probes_.Get(true, [this] { return RequireReady(*worker_); });
+      co_return co_await reply.Send({.body = "ok\n"});
+    }
     if (!path.starts_with(kSignedPrefix) || (request.method != "GET" && request.method != "HEAD")) {
       throw Error(ErrorKind::kDenied, "a worker serves only signed addresses; ask a coordinator");
     }
@@ -66,6 +85,7 @@ class ReadService {
   RecordService records_;
   BearerLeases bearers_;
   Shares readers_;
+  FreshAnswers<bool, void> probes_;  // However many probe, one question is open at a time.
 };
 
 }  // namespace

@@ -1,0 +1,39 @@
+# The operator says that a cluster stops
+
+## The problem
+
+SIGTERM meant "drain" for one machine and "just stop" for all of them, and the nodes had to work out which. Metadata hosts said farewell, nodes asked workers whether they stayed,
+and six time-outs decided. Each version of that rule was broken by the next tester (a model): see `bugs/` from [notice-given-up-for-a-guess](bugs/notice-given-up-for-a-guess.md) on.
+The last case cannot be fixed by any rule. Notice to all workers, while the only host restarts, looks exactly like a stop of the cluster, and [lost the data](bugs/notice-taken-for-a-stop.md).
+
+So SIGTERM always drains, and `eshuf cluster stop` says the other thing.
+
+## How the stop reaches the nodes
+
+| option | verdict |
+|---|---|
+| A key in etcd | It needs a quorum, which a cluster that must be stopped may lack. It also outlives a quick restart, and would then excuse a real notice. |
+| The coordinator calls the workers, which signal their nodes | It costs nothing while idle. But a node whose worker is restarting is missed, as under Slurm, and the worker's answer does not prove that its node has heard. |
+| **Nodes call the coordinators, which put the stop in their replies while the command runs** | Chosen. Nodes with the flag called twice a second already, and now all do. The node itself confirms, and keeps the stop only in memory. |
+
+The stop also ends drains that are under way. Slurm's `scancel` signals the nodes before the script can speak, and an operator who forgot the command needs the same.
+
+## What stayed, and what it costs
+
+A metadata host still stays for other nodes' drains. That is now one predicate in its coordinator, over each node's last call, in which a node that has never called counts as undecided.
+That closed [the host that has just started](bugs/new-host-misses-a-paused-node.md) without the blanket wait of 30 s that had been rejected there.
+
+A node in maintenance that reaches no coordinator now waits, since only the farewells proved that the maintenance had not been ended. Trusting its last news
+[has lost data](bugs/ended-maintenance-ends-a-drain.md). A cluster that is signalled without the command takes its whole `--drain-on-term`, and loses nothing.
+
+The code for leaving went from about 600 lines to about 400, the new command included. The node's part went from 412 lines to about 185.
+
+## A worker's `/readyz`
+
+| option | verdict |
+|---|---|
+| A flag in the replies to heartbeats | It costs nothing, but is old news: for 2.5 s after a death the dead worker is live, and the healer's report current. A rollout probes just then. |
+| The verdict of `eshuf health` | That fails for an hour after a machine has died and been healed, and for an expired certificate. Its tests of the network are too dear for thousands of probes. |
+| **The worker asks a coordinator, which first waits for a heartbeat of every live worker** | Chosen. The report must then be current for exactly those workers and runs. All questions that arrive during one look share the next, so etcd's load does not grow with the probes. |
+
+A probe therefore takes up to about a second. Missing spares do not fail it, since a busy cluster would never pass, and their loss costs only a rebuild.

@@ -1,0 +1,102 @@
+// Judges a worker's /readyz: whether it takes data, and the cluster can lose the next machine.
+// A rollout destroys a disk on this answer, so all of it rests on news from after the question.
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <ranges>
+#include <string>
+
+#include "cluster/coordinator/api/services.h"
+#include "cluster/coordinator/heal/loss_watch.h"
+#include "cluster/coordinator/heal/report.h"
+#include "cluster/protocol/readiness.pb.h"
+#include "cluster/protocol/timing.h"
+#include "cluster/reader/fresh_answers.h"
+
+namespace eshuf {
+namespace {
+
+// A worker that has just died is taken for dead within a look, and the asker outwaits a look.
+constexpr Duration kLookPatience = kDeadAfter + 1500ms;
+
+// Missing spares do not count: a busy cluster always lacks some, and they can be made again.
+std::string ProblemIn(const nlohmann::json& report, uint32_t machines) {
+  if (report.at("current") != true) return "copies have not been checked since the workers changed";
+  if (report.at("blobs_lost") != 0 || !report.at("troubled").empty()) return "data is missing";
+  if (report.at("copies_away") != 0) return "copies are on workers that do not answer";
+  if (report.at("dataset_copies_missing") != 0) return "datasets lack copies";
+  if (!report.at("draining").empty()) return "a drain has not ended";
+  if (machines < 2 && report.at("checked") != 0) return "all data is on one machine";
+  return "";
+}
+
+class ReadinessService {
+ public:
+  explicit ReadinessService(CoordinatorContext& coordinator)
+      : coordinator_(&coordinator),
+        host_(&coordinator.host),
+        roster_(&coordinator.fleet.roster),
+        looks_(*host_, kPauseBeforeRetry) {
+    coordinator.server.Handle(*this, &ReadinessService::Answer);
+  }
+
+ private:
+  // The worker must be live before the look begins, so that the look counts it, and still after.
+  Task<pb::Readiness> Answer(const pb::AskReadiness& question) {
+    pb::Readiness answer;
+    answer.set_problem(ProblemOfWorker(question));
+    if (!answer.problem().empty()) co_return answer;
+    const auto look = [this] { return Within(*host_, kLookPatience, "the check", Look()); };
+    const std::string problem = co_await looks_.Get(true, look);
+    answer.set_problem(problem.empty() ? ProblemOfWorker(question) : problem);
+    co_return answer;
+  }
+
+  [[nodiscard]] std::string ProblemOfWorker(const pb::AskReadiness& question) const {
+    const Member* const worker = roster_->Find(WorkerId(question.worker()));
+    if (worker == nullptr || !worker->live ||
+        worker->heartbeat.incarnation() != question.incarnation()) {
+      throw Error(ErrorKind::kUnavailable, "the coordinator does not hear this worker");
+    }
+    if (worker->drains()) return "this worker is draining";
+    return worker->disk_fails() ? "this worker's disk fails" : "";
+  }
+
+  // All workers that ask meanwhile share one look. Returns the problem, if there is one.
+  Task<std::string> Look() {
+    const Instant began = host_->Now();
+    MetaStore& meta = coordinator_->catalog.meta;
+    co_await roster_->Settled();
+    if (!std::ranges::all_of(co_await meta.Members(), &MetaMember::votes))
+      co_return "a member of etcd does not vote";
+    if (co_await losses_.CountOrphans(*coordinator_) > 0)
+      co_return "workers hold data that the metadata does not know";
+    co_await UntilAllAreHeard(began);
+    const uint32_t copies = coordinator_->options.DocumentCopies();
+    const nlohmann::json report = co_await ReadReport(meta, *roster_, copies);
+    if (roster_->MachinesWritable() < roster_->CopiesOwed(copies))
+      co_return "too few machines take data";
+    co_return ProblemIn(report, roster_->MachinesInAll());
+  }
+
+  // A worker that died just before `since` still seems live, and the healer's report still current.
+  Task<> UntilAllAreHeard(Instant since) {
+    const auto is_in_doubt = [since](const Member& one) { return one.live && one.heard < since; };
+    while (std::ranges::any_of(std::views::values(roster_->members()), is_in_doubt))
+      co_await host_->Sleep(kReviewInterval);
+  }
+
+  CoordinatorContext* coordinator_;
+  Host* host_;
+  Roster* roster_;
+  LossWatch losses_;
+  FreshAnswers<bool, std::string> looks_;
+};
+
+}  // namespace
+
+Task<> ServeReadiness(CoordinatorContext& coordinator) {
+  ReadinessService service(coordinator);
+  co_await Forever();
+}
+
+}  // namespace eshuf
