@@ -15,7 +15,7 @@ the epoch that had been shuffled ahead with the old list.
 **Cost.** A fork that starts from another run's match with other exclusions looks like a resume, and removes that run's epochs from the time of the fork. If that run still reads one, it shuffles it again.
 
 **After a rollback,** the old epochs more than one past the checkpoint stay, as a later tester found. They are just what a parent has that goes on beside its fork, so
-they cannot be removed safely. See `tests/open/test_open_rollbacks.py`.
+they cannot be removed safely. [Named runs](../named-runs.md) have since replaced this fix, and remove them.
 
 **Without the match, no fix is possible.** Take a run that has made epoch 0 with one list. A resume at epoch 2 with a longer list sends the same requests as
 a second run that has always had the longer list, and has got to epoch 2 before the first. The one should remove epoch 0, and the other must not. To take
