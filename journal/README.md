@@ -103,6 +103,7 @@ To understand the design, read the first entry of each group, in this order.
 | [parquet-schemas](parquet-schemas.md) | A row's bytes depend on its values, and not on its file's schema. |
 | [token-documents](token-documents.md) | An epoch of token documents is already one stream to cut into sequences. |
 | [changing-a-run](changing-a-run.md) | One key says all that a stopped epoch has given. |
+| [named-runs](named-runs.md) | A job stores its run's name, and the cluster alone says which epochs go. |
 | [object-stores](object-stores.md) | Keys that expire, and stores that differ from MinIO. |
 | [store-to-store](store-to-store.md) | On one machine, a shuffle between stores is bound by CPU time, of which checksums took much. |
 
