@@ -17,7 +17,7 @@ from harness import ROOT, Eshuf
 pytest.importorskip("botocore")
 
 READ_IN_PYTHON = (
-    "from eshuf.read.stores import S3Store; S3Store('data', 'out/', 5).read('manifest.json')"
+    "from eshuf.read.stores import S3Store; S3Store('data', 'out/', 5).read('_manifest.json')"
 )
 
 
@@ -189,7 +189,7 @@ def test_tls_goes_through_a_tunnel_and_is_checked(servers, tmp_path):
         assert "403" in Eshuf(**route, AWS_CA_BUNDLE=certificate).fail("verify", "s3://data/out")
         store.shutdown()
     assert [request["at"] for request in proxy.seen] == ["proxy", "a", "a"]
-    assert proxy.seen[1]["target"] == "/data/out/manifest.json"
+    assert proxy.seen[1]["target"] == "/data/out/_manifest.json"
     assert (
         "list-type" in proxy.seen[2]["target"]
     )  # Some stores refuse to say that a key is missing.
