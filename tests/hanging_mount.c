@@ -3,8 +3,9 @@
 // look-up of the name HANGING_NAME, if that is set. Whatever waits keeps touching the flag.
 // If HANGING_ONLY_WRITES is set, reads go on. If HANGING_READ_ONLY is, writes at an offset fail.
 // If HANGING_STATFS is, questions about the folder's file system wait too.
-// If HANGING_THREADS is, no thread wakes the event loop, as if all of them waited for a disk.
-// A file with the sticky bit has a sector that cannot be read, and one with the setuid bit
+// If HANGING_LOOKUPS is, so do look-ups in the folder of names that are not there, and so not
+// cached. If HANGING_THREADS is, no thread wakes the event loop, as if all of them waited for a
+// disk. A file with the sticky bit has a sector that cannot be read, and one with the setuid bit
 // has no other. With the setgid bit, its first page is cached until somebody evicts it.
 // If others may execute it, that page is mapped, and only a direct read gets past it.
 #define _GNU_SOURCE
@@ -36,6 +37,11 @@ int eventfd_write(int descriptor, eventfd_t value) {
 int lstat(const char* path, struct stat* status) {
   const char* const name = getenv("HANGING_NAME");
   if (name != NULL && strcmp(path, name) == 0) hang();
+  const char* const folder = getenv("HANGING_FOLDER");
+  if (getenv("HANGING_LOOKUPS") != NULL && strncmp(path, folder, strlen(folder)) == 0 &&
+      access(path, F_OK) != 0) {
+    hang();
+  }
   return fstatat(AT_FDCWD, path, status, AT_SYMLINK_NOFOLLOW);
 }
 

@@ -20,6 +20,9 @@ Now the process asks the file system itself, with `statfs`, and closes the paren
 folder behind for each 10 MiB of its memory, and at most 64. `test_three_folders_that_hang_stop_nothing_beside_them` and
 `test_a_worker_leaves_only_a_few_calls_behind` show both sides. Each further folder costs a task 5 s to find.
 
+gcsfuse answers `statfs` with constants, so a bucket that hung passed for three bad folders. The probe now also looks up a random name, which
+no cache of names has. That was tested with an imitation, and not with gcsfuse.
+
 A write that hung in the middle of an export kept that worker's turn for exports for two minutes. Giving it up sooner would make slow
 storage start shards again without end. So a shard that gets no further for 5 s gives up only its turn, and goes on.
 `test_an_export_whose_writes_hang_delays_no_other` shows it. A worker may then write up to four more shards at once.

@@ -36,7 +36,9 @@ def test_three_folders_that_hang_stop_nothing_beside_them(
         flag.unlink()
 
 
-@pytest.mark.parametrize(("whole_mount", "left_behind"), [(True, 3), (False, 6)])
+@pytest.mark.parametrize(
+    ("whole_mount", "left_behind"), [("HANGING_STATFS", 3), ("HANGING_LOOKUPS", 3), (None, 6)]
+)
 def test_a_worker_leaves_only_a_few_calls_behind(
     start_cluster, tmp_path, flag, monkeypatch, whole_mount, left_behind
 ):
@@ -49,7 +51,7 @@ def test_a_worker_leaves_only_a_few_calls_behind(
         return {path for link in links if (path := os.path.realpath(link)).endswith("a.txt")}
 
     if whole_mount:
-        monkeypatch.setenv("HANGING_STATFS", "1")
+        monkeypatch.setenv(whole_mount, "1")
     one = start_cluster(workers=1, coordinators=1, memory="64MB")
     names = [f"d{number}" for number in range(left_behind + 2)]
     for name in names:

@@ -3,6 +3,7 @@
 #include <mntent.h>
 #include <pthread.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/statfs.h>
 
 #include <algorithm>
@@ -18,6 +19,7 @@
 #include "records/files/posix_files.h"
 #include "records/s3/read_monitor.h"
 #include "runtime/base/bytes.h"
+#include "runtime/base/crypto.h"
 #include "runtime/base/error.h"
 
 namespace eshuf {
@@ -58,6 +60,16 @@ std::string MountOf(std::string_view path) {
   return longest;
 }
 
+// Returns once the folder's server has answered, if only with an error. Mounted buckets answer
+// `statfs` with constants, and a client that has all of a folder's names answers a look-up itself.
+void AskServerOf(const std::string& folder) {
+  struct statfs space{};
+  statfs(folder.c_str(), &space);
+  const std::string never_cached = folder + ".eshuf-probe-" + Hex(SecureRandomBytes(8));
+  struct stat status{};
+  lstat(never_cached.c_str(), &status);
+}
+
 void Start(Call& call) {
   const auto main = [](void* argument) -> void* {
     Call& own = *static_cast<Call*>(argument);
@@ -94,11 +106,7 @@ class HungCalls {
     const std::optional<std::string> around = AroundSilent(mount, kSilentFoldersSuspect);
     if (!around || IsAllClosed(*around, mount)) return;
     lock.unlock();
-    // No cache answers this for a server that is away. An error is an answer too.
-    auto probe = std::make_unique<Call>([all = *around] {
-      struct statfs status{};
-      statfs(all.c_str(), &status);
-    });
+    auto probe = std::make_unique<Call>([all = *around] { AskServerOf(all); });
     Start(*probe);
     if (EndsWithinASecond(*probe)) return;
     lock.lock();
