@@ -8,7 +8,6 @@ import sys
 import time
 
 import pytest
-from open_bugs import open_bug, the_bug
 from s3_objects import fill, lines
 from s3_server import ACCESS_KEY, KEYS, SECRET_KEY
 from wrong_clocks import make_clock, needs_faketime, restart_with_a_clock
@@ -152,7 +151,6 @@ for record in eshuf.open_folder(sys.argv[1]): print(bytes(record).decode())
     assert refused == ["GET"]
 
 
-@open_bug("botocore judges temporary keys by the machine's clock")
 def test_python_takes_no_keys_for_expired_by_a_clock_that_is_ahead(bucket, tmp_path):
     def read(hours):
         program = "import eshuf, sys; list(eshuf.open_folder(sys.argv[1]))"
@@ -161,11 +159,13 @@ def test_python_takes_no_keys_for_expired_by_a_clock_that_is_ahead(bucket, tmp_p
             env=Eshuf(**make_clock(tmp_path / "clock", hours)[0]).environment,
             cwd=ROOT / "python",
             timeout=PATIENCE_S,
+            capture_output=True,
             check=False,
         )
 
     use_keys_that_end_in(1, tmp_path)
     shuffle(Eshuf(), bucket, tmp_path)
     assert read(hours=0).returncode == 0
-    with the_bug():
-        assert read(hours=2).returncode == 0
+    assert read(hours=2).returncode == 0
+    use_keys_that_end_in(-1, tmp_path)
+    assert b"RefusedError" in read(hours=2).stderr.splitlines()[-1]

@@ -1,6 +1,7 @@
 """Refusals that look final, and are not."""
 
 import collections
+import re
 import time
 
 import pytest
@@ -9,8 +10,8 @@ from s3_server import ACCESS_KEY, KEYS, SECRET_KEY
 
 import reference
 from eshuf import open_folder
-from eshuf.read import stores
-from harness import Eshuf, assert_output, write_records
+from eshuf.read import s3_trouble, stores
+from harness import ROOT, Eshuf, assert_output, write_records
 
 RECORDS = lines(200)
 
@@ -57,13 +58,36 @@ def test_keys_may_be_rotated_one_value_at_a_time(proxy, bucket, tmp_path):
     assert refused_at
 
 
-def test_throttling_with_the_status_400_only_slows(eshuf, proxy, bucket, tmp_path):
+@pytest.mark.parametrize("fault", ["throttle keys", "lose the client"])
+def test_a_passing_error_with_the_status_400_only_slows(eshuf, proxy, bucket, tmp_path, fault):
     bucket.put("a.txt", b"".join(RECORDS))
-    proxy.meddle = at_first("throttle keys")
+    proxy.meddle = at_first(fault)
     shuffle(eshuf, bucket, tmp_path, bucket.url("a.txt"))
 
 
-@pytest.mark.parametrize("fault", ["throttle keys", "damage TLS"])
+def test_throttling_within_a_success_is_waited_out_as_such(eshuf, proxy, bucket, tmp_path):
+    """Only for throttling does eshuf say that it waits."""
+    errors, source = tmp_path / "errors", write_records(tmp_path / "a.txt", lines(10_000))
+
+    def meddle(request):
+        completes = request.command == "POST" and "uploadId" in request.path
+        return "throttle in a success" if completes and "busy" not in errors.read_text() else None
+
+    proxy.meddle = meddle
+    with errors.open("w") as log:
+        command = eshuf.start("shuffle", source, "-o", bucket.url("out"), "--shards=1", stderr=log)
+        command.communicate()
+    assert command.returncode == 0
+    assert "the store is busy" in errors.read_text()
+
+
+def test_both_languages_know_the_same_errors():
+    rows = re.findall(r'{"(\w+)", k(\w+)}', (ROOT / "src/records/s3/trouble.cc").read_text())
+    in_python = {"Throttled": "passing", "Passing": "passing", "Keys": "keys", "Clock": "clock"}
+    assert {word: in_python[trouble] for word, trouble in rows} == s3_trouble.WORDS
+
+
+@pytest.mark.parametrize("fault", ["throttle keys", "lose the client", "damage TLS"])
 def test_python_reads_again(eshuf, proxy, bucket, tmp_path, monkeypatch, fault):
     shuffle(eshuf, bucket, tmp_path)
     settings = {"AWS_CA_BUNDLE": str(proxy.use_tls(tmp_path)), "AWS_ENDPOINT_URL": proxy.url}
@@ -99,14 +123,15 @@ def test_a_refusal_does_not_make_a_write_unconditional(s3_cluster, proxy, bucket
     assert set(conditions) == {"*"}
 
 
-def test_an_upload_that_met_another_writer_begins_again(s3_cluster, proxy, bucket, tmp_path):
+@pytest.mark.parametrize("fault", ["conflict", "conflict in a success"])
+def test_an_upload_that_met_another_writer_begins_again(s3_cluster, proxy, bucket, tmp_path, fault):
     completions = []
 
     def meddle(request):
         if request.command != "POST" or "uploadId" not in request.path:
             return None
         completions.append(request.path)
-        return "conflict" if request.path == completions[0] else None
+        return fault if request.path == completions[0] else None
 
     proxy.meddle = meddle
     export(s3_cluster, bucket, tmp_path, lines(10_000))

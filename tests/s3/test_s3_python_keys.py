@@ -11,10 +11,15 @@ from eshuf.read import stores
 from harness import Eshuf
 
 
-def test_a_reader_outlasts_keys_that_change_one_value_at_a_time(minio, tmp_path, monkeypatch):
+@pytest.mark.parametrize("refusal", [None, "know no such key"])
+def test_a_reader_outlasts_keys_that_change_one_value_at_a_time(
+    minio, tmp_path, monkeypatch, refusal
+):
     def rotate(_request):
         if secrets:
             monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", secrets.pop())
+            return refusal
+        return None
 
     pytest.importorskip("botocore")
     for variable in list(filter(is_setting, os.environ)):

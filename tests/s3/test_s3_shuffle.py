@@ -104,12 +104,13 @@ def test_credentials_may_come_from_a_profile(bucket, tmp_path):
     Eshuf(AWS_PROFILE="work").run("shuffle", bucket.url("a.txt"), "-o", tmp_path / "out")
 
 
+@pytest.mark.parametrize("fault", ["expire", "want a refresh", "know no such key"])
 def test_a_credential_process_is_run_once_and_again_when_its_keys_are_refused(
-    proxy, bucket, tmp_path
+    proxy, bucket, tmp_path, fault
 ):
     records, log = fill(bucket), use_credential_process(tmp_path, bucket.server, 3600)
     proxy.meddle = lambda request: (
-        "expire" if "shard-" in request.path and log.read_text() == "run\n" else None
+        fault if "shard-" in request.path and log.read_text() == "run\n" else None
     )
     Eshuf().run("shuffle", bucket.url("in"), "-o", bucket.url("out"), "--seed=1", "--shards=1")
     assert log.read_text() == "run\n" * 2

@@ -1,10 +1,10 @@
 """Reads files and ranges of them from a folder on a disk or in a bucket."""
 
 import contextlib
+import datetime
 import email.utils
 import functools
 import os
-import re
 import time
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
@@ -13,9 +13,8 @@ from typing import Any, BinaryIO, ClassVar, Protocol
 
 from eshuf.errors import RefusedError
 from eshuf.net.api import Patience
+from eshuf.read.s3_trouble import trouble_of
 
-_PASSING_CODES = re.compile("RequestTimeout|Throttl|TooManyRequests|SlowDown|RequestLimitExceeded")
-_KEY_CODES = re.compile("SignatureDoesNotMatch|InvalidAccessKeyId|InvalidToken")
 _ROTATION_STEP_SECONDS = 30  # Three values change in two steps, one for each try of `read`.
 
 
@@ -96,8 +95,7 @@ class S3Store:
         patience, rotated_by = Patience(self.patience_seconds), None
         for _ in patience.attempts():
             try:
-                client = _s3_client(os.getpid(), self.clock_lag_minutes)
-                content = bytes(client.get_object(**request)["Body"].read())
+                content = self._get(request, place)
             except (
                 exceptions.HTTPClientError,
                 exceptions.IncompleteReadError,
@@ -107,24 +105,41 @@ class S3Store:
             ) as error:
                 failure: Exception = error
             except exceptions.ClientError as error:
-                status = error.response["ResponseMetadata"]["HTTPStatusCode"]
-                code, failure = error.response["Error"].get("Code") or "", error
-                if code == "RequestTimeTooSkewed":  # For the second try of `read`.
-                    self._take_time_from(error.response["ResponseMetadata"]["HTTPHeaders"])
-                if self.has_read and _KEY_CODES.search(code):
+                status, failure = error.response["ResponseMetadata"]["HTTPStatusCode"], error
+                trouble = trouble_of(status, error.response["Error"].get("Code") or "")
+                if trouble == "clock":  # For the second try of `read`.
+                    self._take_time_from(error.response)
+                if self.has_read and trouble == "keys":
                     rotated_by = rotated_by or time.monotonic() + _ROTATION_STEP_SECONDS
                     _s3_client.cache_clear()
                     if time.monotonic() < rotated_by:
                         continue
-                if status < 500 and status not in (408, 429) and not _PASSING_CODES.search(code):
+                if trouble != "passing":
                     raise RefusedError(f"{place}: {error}") from error
             else:
                 self.has_read = True
                 return content
         raise patience.give_up(f"{place}: {failure}") from failure
 
-    def _take_time_from(self, headers: dict[str, str]) -> None:
-        if told := email.utils.parsedate_tz(headers.get("date")):
+    def _get(self, request: dict[str, str], place: str) -> bytes:
+        from botocore.exceptions import ClientError
+
+        try:
+            client = _s3_client(os.getpid(), self.clock_lag_minutes)
+            return bytes(client.get_object(**request)["Body"].read())
+        except RuntimeError as error:
+            if "credentials are still expired" not in str(error):
+                raise
+            # botocore has judged them by our clock. Any answer has the store's, for the second try.
+            try:
+                answer = _s3_client(os.getpid(), 0, signs=False).head_object(**request)
+            except ClientError as refusal:
+                answer = refusal.response
+            self._take_time_from(answer)
+            raise RefusedError(f"{place}: {error}") from error
+
+    def _take_time_from(self, answer: dict[str, Any]) -> None:
+        if told := email.utils.parsedate_tz(answer["ResponseMetadata"]["HTTPHeaders"].get("date")):
             self.clock_lag_minutes = round((email.utils.mktime_tz(told) - time.time()) / 60)
 
 
@@ -149,15 +164,25 @@ def _sign_later(client: Any, minutes: int) -> None:  # noqa: ANN401
     client.meta.events.register("before-sign", replace_context)
 
 
+def _expire_later(credentials: Any, minutes: int) -> None:  # noqa: ANN401
+    """botocore takes a clock for temporary keys only where it makes them."""
+    from botocore.credentials import RefreshableCredentials
+
+    if isinstance(credentials, RefreshableCredentials):
+        lag = datetime.timedelta(minutes=minutes)
+        vars(credentials)["_time_fetcher"] = lambda: datetime.datetime.now(datetime.UTC) + lag
+
+
 @functools.cache
-def _s3_client(_process: int, clock_lag_minutes: int) -> Any:  # noqa: ANN401
+def _s3_client(_process: int, clock_lag_minutes: int, *, signs: bool = True) -> Any:  # noqa: ANN401
     """One for each process, since a fork must not share its parent's connections."""
     import botocore.config
     import botocore.session
 
     session = botocore.session.Session()
     config = botocore.config.Config(max_pool_connections=32, retries={"total_max_attempts": 1})
-    if session.get_credentials() is None:
+    credentials = session.get_credentials() if signs else None
+    if credentials is None:
         config = config.merge(botocore.config.Config(signature_version=botocore.UNSIGNED))
     # botocore knows only AWS_DEFAULT_REGION. The program, like the AWS CLI, prefers this one.
     make = functools.partial(session.create_client, "s3", os.environ.get("AWS_REGION") or None)
@@ -173,4 +198,5 @@ def _s3_client(_process: int, clock_lag_minutes: int) -> Any:  # noqa: ANN401
         )
     if clock_lag_minutes:
         _sign_later(client, clock_lag_minutes)
+        _expire_later(credentials, clock_lag_minutes)
     return client

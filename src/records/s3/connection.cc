@@ -8,7 +8,6 @@
 #include <iostream>
 #include <iterator>
 #include <mutex>
-#include <set>
 #include <vector>
 
 #include "records/s3/credential_process.h"
@@ -16,6 +15,7 @@
 #include "records/s3/read_monitor.h"
 #include "records/s3/signature.h"
 #include "records/s3/signing_clock.h"
+#include "records/s3/trouble.h"
 #include "records/s3/xml.h"
 #include "runtime/base/crypto.h"
 #include "runtime/io/backoff.h"
@@ -40,6 +40,9 @@ constexpr int kRedirectsMax = 3;
 // S3 takes minutes to spread a busy prefix over more servers.
 constexpr Duration kThrottlingMax = 15min;
 constexpr Duration kThrottlingWorthTelling = 10s;
+
+// S3 completes no upload that has once had this answer, so that one is as good as gone.
+constexpr std::string_view kMetAnotherWriter = "ConditionalRequestConflict";
 
 // The service works, and asks for fewer requests.
 class Throttled : public Error {
@@ -68,41 +71,22 @@ Shared& TheShared() {
   return *shared;
 }
 
-ErrorKind KindOf(int status, std::string_view code) {
-  // Besides throttling and the service's own failures: a body that was slow, cut or damaged.
-  static const std::set<std::string_view> kPassing = {"SlowDown",
-                                                      "InternalError",
-                                                      "RequestTimeout",
-                                                      "IncompleteBody",
-                                                      "BadDigest",
-                                                      "OperationAborted",
-                                                      "XAmzContentSHA256Mismatch",
-                                                      "ConditionalRequestConflict"};
-  if ((status >= 500 && status != 501) || status == 408 || status == 429 || status == 307 ||
-      kPassing.contains(code)) {
-    return ErrorKind::kUnavailable;
-  }
-  if (status == 401 || status == 403 || status == 407 || code == "ExpiredToken") {
-    return ErrorKind::kDenied;
-  }
-  if (status == 404 && code != "NoSuchBucket") return ErrorKind::kNotFound;
-  return status == 412 ? ErrorKind::kConflict : ErrorKind::kInvalid;
+// The refusal of a HEAD has no body, and so no code.
+std::string CodeOf(const HttpResponse& response) {
+  return TextAt(XmlAnswer::Parse(response.body).root, "Code");
 }
 
-// Completing an upload can fail after the status 200 has been sent. The body then has an error of
-// any code, or nothing.
-void CheckCompleted(const HttpResponse& response) {
-  const XmlAnswer answer = XmlAnswer::Parse(response.body);
-  if (answer.root_name.starts_with("Complete") ||
-      (!answer.is_error() && answer.root.count("ETag") > 0)) {
-    return;
-  }
-  const std::string code = TextAt(answer.root, "Code");
-  ErrorKind kind = ErrorKind::kUnavailable;
-  if (code == "PreconditionFailed") kind = ErrorKind::kConflict;
-  if (code == "NoSuchUpload") kind = ErrorKind::kNotFound;
-  throw Error(kind, "the upload was not completed: {:.60} {:.300}", code,
-              TextAt(answer.root, "Message"));
+S3Trouble TroubleIn(const HttpResponse& response) {
+  return TroubleOf(response.status, CodeOf(response));
+}
+
+ErrorKind KindOf(int status, std::string_view code) {
+  const S3Trouble trouble = TroubleOf(status, code);
+  if (trouble == S3Trouble::kThrottled || trouble == S3Trouble::kPassing)
+    return ErrorKind::kUnavailable;
+  if (trouble != S3Trouble::kFinal || status == 403 || status == 407) return ErrorKind::kDenied;
+  if (status == 404 && code != "NoSuchBucket") return ErrorKind::kNotFound;
+  return status == 412 ? ErrorKind::kConflict : ErrorKind::kInvalid;
 }
 
 Error FailureOf(const HttpResponse& response, std::string_view hint) {
@@ -115,29 +99,37 @@ Error FailureOf(const HttpResponse& response, std::string_view hint) {
   return {kind, "{}{}", reason, kind == ErrorKind::kDenied ? hint : ""};
 }
 
-// The refusal of a HEAD has no body, and so no code.
-std::string CodeOf(const HttpResponse& response) {
-  return TextAt(XmlAnswer::Parse(response.body).root, "Code");
-}
-
-// Key services and some gateways say so with the status 400 or 403.
-bool IsThrottling(const HttpResponse& response) {
-  const std::string code = CodeOf(response);
-  return response.status == 503 || response.status == 429 ||
-         code.find("Throttl") != std::string::npos || code.starts_with("TooManyRequests") ||
-         code == "SlowDown" || code == "RequestLimitExceeded";
+// A POST can fail after the status 200 has been sent. The body then has an error of any code, or,
+// if the request completes an upload, nothing.
+void CheckPosted(const S3Request& request, const HttpResponse& response) {
+  const XmlAnswer answer = XmlAnswer::Parse(response.body);
+  if (answer.is_error() && TroubleIn(response) == S3Trouble::kThrottled) {
+    throw Throttled(FailureOf(response, ""));
+  }
+  if (!request.query.contains("uploadId")) {
+    if (answer.is_error()) throw FailureOf(response, "");
+    return;
+  }
+  if (answer.root_name.starts_with("Complete") ||
+      (!answer.is_error() && answer.root.count("ETag") > 0)) {
+    return;
+  }
+  const std::string code = TextAt(answer.root, "Code");
+  ErrorKind kind = ErrorKind::kUnavailable;
+  if (code == "PreconditionFailed") kind = ErrorKind::kConflict;
+  if (code == "NoSuchUpload" || code == kMetAnotherWriter) kind = ErrorKind::kNotFound;
+  throw Error(kind, "the upload was not completed: {:.60} {:.300}", code,
+              TextAt(answer.root, "Message"));
 }
 
 bool MayMeanExpiredKeys(const HttpResponse& response) {
-  const std::string code = CodeOf(response);
-  return code == "ExpiredToken" || code == "InvalidAccessKeyId" ||
-         (code.empty() && response.status == 400);
+  return TroubleIn(response) == S3Trouble::kKeys ||
+         (CodeOf(response).empty() && response.status == 400);
 }
 
 bool MayMeanWrongTime(const HttpResponse& response) {
-  const std::string code = CodeOf(response);
-  return code == "RequestTimeTooSkewed" ||
-         (code.empty() && (response.status == 400 || response.status == 403));
+  return TroubleIn(response) == S3Trouble::kClock ||
+         (CodeOf(response).empty() && (response.status == 400 || response.status == 403));
 }
 
 // Where the service says that the bucket is, or "".
@@ -153,14 +145,13 @@ std::string RegionIn(const HttpResponse& response) {
   const bool keys_in_doubt =
       refusal.status == 400 || refusal.status == 401 || refusal.status == 403;
   const Error passing(ErrorKind::kUnavailable, "{}", FailureOf(refusal, "").what());
-  if (IsThrottling(refusal)) throw Throttled(passing);
+  if (TroubleIn(refusal) == S3Trouble::kThrottled) throw Throttled(passing);
   if (keys_in_doubt && settings.credential_process.empty() &&
       TheShared().rotation.MayBeUnderWay(credentials, now)) {
     throw Error(passing);
   }
-  // S3 completes no upload that has once met another writer, so it is as good as gone.
   if (request.method == "POST" && request.query.contains("uploadId") &&
-      CodeOf(refusal) == "ConditionalRequestConflict") {
+      CodeOf(refusal) == kMetAnotherWriter) {
     throw Error(ErrorKind::kNotFound, "{}", FailureOf(refusal, "").what());
   }
   if (MayMeanExpiredKeys(refusal)) {
@@ -271,9 +262,7 @@ Task<> S3Connection::WriteOnce(const S3Request& request, HttpResponse& response)
 Task<> S3Connection::SendOnce(const S3Request& request, HttpResponse& response) {
   HttpDownload download = co_await Open(request);
   response = co_await download.ReadRest();
-  if (request.method != "POST") co_return;
-  if (request.query.contains("uploadId")) CheckCompleted(response);
-  if (XmlAnswer::Parse(response.body).is_error()) throw FailureOf(response, "");
+  if (request.method == "POST") CheckPosted(request, response);
 }
 
 Task<HttpDownload> S3Connection::Open(const S3Request& request) {
