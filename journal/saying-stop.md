@@ -26,7 +26,7 @@ That closed [the host that has just started](bugs/new-host-misses-a-paused-node.
 A node in maintenance that reaches no coordinator now waits, since only the farewells proved that the maintenance had not been ended. Trusting its last news
 [has lost data](bugs/ended-maintenance-ends-a-drain.md). A cluster that is signalled without the command takes its whole `--drain-on-term`, and loses nothing.
 
-The code for leaving went from about 600 lines to about 400, the new command included. The node's part went from 412 lines to about 185.
+The code for leaving went from about 650 lines to 430, the coordinator's side of the new command included. The node's part went from 412 lines to 170.
 
 ## A worker's `/readyz`
 

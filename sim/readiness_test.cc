@@ -76,6 +76,17 @@ TEST(Readiness, FailsOnADrainedWorkerAndWithoutTheMetadata) {
   PlaySeeds({.machines = 5}, ProbeWhatTakesNoData);
 }
 
+Task<> ProbeBesideOnlyCopies(Cluster& cluster, ApiClient& api) {
+  co_await Within(cluster.client, 1min, "the probe", AwaitReady(cluster, 0));
+  co_await AddDataset(api, "data", 100'000, 10);
+  EXPECT_FALSE(co_await IsReady(cluster, 0));
+}
+
+TEST(Readiness, FailsOnceAClusterHoldsDataWithOneCopy) {
+  PlaySeeds({.machines = 3, .copies = 1}, ProbeBesideOnlyCopies);
+  PlaySeeds({.machines = 1}, ProbeBesideOnlyCopies);
+}
+
 Task<> ProbeOnce(Cluster& cluster, size_t probe) {
   EXPECT_TRUE(co_await IsReady(cluster, probe % cluster.plan.machines));
 }

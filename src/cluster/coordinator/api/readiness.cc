@@ -6,6 +6,7 @@
 #include <string>
 
 #include "cluster/coordinator/api/services.h"
+#include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/heal/loss_watch.h"
 #include "cluster/coordinator/heal/report.h"
 #include "cluster/protocol/readiness.pb.h"
@@ -19,13 +20,12 @@ namespace {
 constexpr Duration kLookPatience = kDeadAfter + 1500ms;
 
 // Missing spares do not count: a busy cluster always lacks some, and they can be made again.
-std::string ProblemIn(const nlohmann::json& report, uint32_t machines) {
+std::string ProblemIn(const nlohmann::json& report) {
   if (report.at("current") != true) return "copies have not been checked since the workers changed";
   if (report.at("blobs_lost") != 0 || !report.at("troubled").empty()) return "data is missing";
   if (report.at("copies_away") != 0) return "copies are on workers that do not answer";
   if (report.at("dataset_copies_missing") != 0) return "datasets lack copies";
   if (!report.at("draining").empty()) return "a drain has not ended";
-  if (machines < 2 && report.at("checked") != 0) return "all data is on one machine";
   return "";
 }
 
@@ -70,12 +70,16 @@ class ReadinessService {
       co_return "a member of etcd does not vote";
     if (co_await losses_.CountOrphans(*coordinator_) > 0)
       co_return "workers hold data that the metadata does not know";
-    co_await UntilAllAreHeard(began);
     const uint32_t copies = coordinator_->options.DocumentCopies();
+    if (roster_->CopiesOwed(copies) < 2) {
+      const MetaGlimpse datasets = co_await meta.Glimpse(keys::Of(keys::kDatasets));
+      if (datasets.count > 0) co_return "datasets have only one copy";
+    }
+    co_await UntilAllAreHeard(began);
     const nlohmann::json report = co_await ReadReport(meta, *roster_, copies);
     if (roster_->MachinesWritable() < roster_->CopiesOwed(copies))
       co_return "too few machines take data";
-    co_return ProblemIn(report, roster_->MachinesInAll());
+    co_return ProblemIn(report);
   }
 
   // A worker that died just before `since` still seems live, and the healer's report still current.
