@@ -95,6 +95,7 @@ To understand the design, read the first entry of each group, in this order.
 |---|---|
 | [loading](loading.md) | The client carries a load's state and sends each byte once. |
 | [formats](formats.md) | Every format cuts records in place, with one copy and one scan. |
+| [input-rules](input-rules.md) | Guesses about inputs are one table of named rules, and none can reach a repair. |
 | [text-checks](text-checks.md) | Which text is refused, and how the guessing grew too far. |
 | [parts-and-splits](parts-and-splits.md) | Two mistakes that put more into an input than was meant. |
 | [one-set](one-set.md) | Each guess at what a shell had expanded had a hole. One rule on the list of files replaced them. |

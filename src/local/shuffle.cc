@@ -16,7 +16,6 @@
 #include "records/format/file_names.h"
 #include "records/format/manifest.h"
 #include "records/format/megatron_index.h"
-#include "records/format/text/csv_header.h"
 #include "records/input/input.h"
 #include "records/input/key_ledger.h"
 #include "records/input/own_output.h"
@@ -123,10 +122,13 @@ ListedInputs ListWithinMemory(const LocalShuffleOptions& options, bool as_source
     request.manifest_bytes = std::max(request.manifest_bytes, bytes);
     RequireRoomForManifests(request);
   };
-  Inputs inputs =
-      List(options, as_sources,
-           {SetsAllowed(options), options.columns, ListingBytesMax(request.memory_bytes), refuse,
-            footers_at_once, admit_manifests});
+  Inputs inputs = List(options, as_sources,
+                       {{.sets = SetsAllowed(options), .allowed = options.allowed},
+                        options.columns,
+                        ListingBytesMax(request.memory_bytes),
+                        refuse,
+                        footers_at_once,
+                        admit_manifests});
   if (options.mix.after) admit_manifests(inputs.files, BytesToReadManifest(options.mix.after->job));
   options.on_listed(inputs);
   request.exclusion_bytes = ExclusionBytes(options.mix);
@@ -218,7 +220,7 @@ LocalShuffleResult ShuffleLocally(const LocalShuffleOptions& options) {
           .files_left_out = inputs.files_left_out,
           .skipped = input.skipped,
           .bytes_spilled = bytes_spilled,
-          .header_notes = HeaderNotes(inputs.format, inputs.files)};
+          .header_notes = inputs.notes};
 }
 
 LocalShuffleResult PreviewLocally(const LocalShuffleOptions& options) {
@@ -230,8 +232,7 @@ LocalShuffleResult PreviewLocally(const LocalShuffleOptions& options) {
   const std::unique_ptr<Disk> scratch = OpenRealDisk(folder);
   CountSources({inputs, job_key, budget, folder, *scratch, options.progress, &mixer}, /*all=*/true);
 
-  LocalShuffleResult result{.sources = mixer.Expected(),
-                            .header_notes = HeaderNotes(inputs.format, inputs.files)};
+  LocalShuffleResult result{.sources = mixer.Expected(), .header_notes = inputs.notes};
   Digest likely;
   for (const SourceAmount& source : result.sources) {
     likely.Merge({.records = source.amount.records(), .bytes = source.amount.bytes()});

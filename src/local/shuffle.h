@@ -24,6 +24,7 @@ struct LocalShuffleOptions {
   MixRequest mix;      // Each input is a source.
   std::string format;  // Empty to follow the file names.
   bool several_sets = false;
+  std::vector<std::string> allowed;  // See RuleOptions.
   std::vector<std::string> columns;
   bool zstd = false;
   std::optional<uint64_t> memory_bytes;  // For the whole process; by default half of what it may.
@@ -41,7 +42,7 @@ struct LocalShuffleResult {
   uint64_t files_left_out = 0;
   Skipped skipped;
   uint64_t bytes_spilled = 0;
-  std::vector<std::string> header_notes{};  // See HeaderNotes.
+  std::vector<std::string> header_notes{};  // See Inputs::notes.
 };
 
 // The output appears only if its keys ascend and its digest equals the input's. However the call

@@ -160,3 +160,13 @@ def test_a_folder_with_the_manifests_old_name_opens(cluster, name, tmp_path):
     assert "remove its manifest.json" in cluster.fail("shuffle", out, "-o", tmp_path / "third")
     cluster.run("export", job, out)
     assert {path: path.read_bytes() for path in out.iterdir()} == files
+
+
+@pytest.mark.xfail(
+    strict=True, reason="DuckDB looks for *.json in a folder, and finds the manifest"
+)
+def test_duckdb_reads_a_folder_of_json_lines(eshuf, tmp_path):
+    duckdb = pytest.importorskip("duckdb")
+    source = write_records(tmp_path / "a.jsonl", [b'{"a": 1}\n'] * 9)
+    eshuf.run("shuffle", source, "-o", tmp_path / "out")
+    assert len(duckdb.read_json(str(tmp_path / "out")).fetchall()) == 9

@@ -188,8 +188,9 @@ def test_tls_goes_through_a_tunnel_and_is_checked(servers, tmp_path):
         proxy.seen.clear()
         assert "403" in Eshuf(**route, AWS_CA_BUNDLE=certificate).fail("verify", "s3://data/out")
         store.shutdown()
-    assert [request["at"] for request in proxy.seen] == ["proxy", "a", "a"]
+    assert [request["at"] for request in proxy.seen] == ["proxy", "a", "a", "a", "a"]
     assert proxy.seen[1]["target"] == "/data/out/_manifest.json"
+    assert proxy.seen[3]["target"] == "/data/out/manifest.json"
     assert (
         "list-type" in proxy.seen[2]["target"]
     )  # Some stores refuse to say that a key is missing.

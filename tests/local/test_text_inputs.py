@@ -241,7 +241,8 @@ SIZES = b"".join(b"t%c\t1\n" % letter for letter in b"abcdefgh")
     ],
 )
 def test_one_part_settles_the_doubts_about_the_others(shuffler, extension, parts, records):
-    shuffler.shards({f"day={n}/part-{n:05}.{extension}": part for n, part in enumerate(parts)})
+    files = {f"day={n}/part-{n:05}.{extension}": part for n, part in enumerate(parts)}
+    shuffler.shards(files, "--allow=lost-partitions")
     assert shuffler.result["records"] == records
     shuffler.refusal({f"set-{n}.{extension}": part for n, part in enumerate(parts)})
 

@@ -155,7 +155,7 @@ void AuditAgainstInputs(const AuditArguments& arguments, const Manifest& manifes
                         const pb::Format& format, const RecordSource& output) {
   Inputs inputs =
       ListSources(arguments.inputs, arguments.format.empty() ? manifest.format : arguments.format,
-                  {.sets = Sets::kSeveral, .columns = arguments.columns});
+                  {.rules = {.mode = RuleOptions::Mode::kOff}, .columns = arguments.columns});
   AcceptAsTheyAre(inputs);
   if (IsParquet(format)) inputs.format = format;  // For the version of its rows.
   // The inputs may have been loaded together, or each as a dataset or a part.

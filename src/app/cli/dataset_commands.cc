@@ -20,7 +20,6 @@
 #include "cluster/client/load/upload.h"
 #include "records/format/megatron_index.h"
 #include "records/format/parquet_header.h"
-#include "records/format/text/csv_header.h"
 #include "records/format/tokens.h"
 #include "records/input/input.h"
 #include "records/output/shards_as_input.h"
@@ -42,6 +41,7 @@ struct Arguments {
   std::string format;
   std::string part = "0/1";
   std::vector<std::string> columns;
+  std::vector<std::string> allowed;
   bool several_sets = false;
   bool in_place = false;
   bool cache = false;
@@ -102,7 +102,7 @@ void PrintAdded(const AddOptions& options, const Inputs& inputs, const AddResult
   if (result.blocks_repaired > 0) {
     fmt::print("Sent {} blocks again, which the cluster had lost\n", result.blocks_repaired);
   }
-  for (const std::string& note : HeaderNotes(inputs.format, inputs.files)) {
+  for (const std::string& note : inputs.notes) {
     fmt::print("{}\n", note);
   }
   if (const uint64_t token_bytes = TokenBytesOf(inputs.format); token_bytes > 0) {
@@ -130,9 +130,12 @@ void PrintAdded(const AddOptions& options, const Inputs& inputs, const AddResult
 void Add(const Arguments& arguments) {
   const AddOptions options = OptionsFor(arguments);
   Connection connection;
-  Inputs inputs = ListInputs(
-      arguments.inputs, arguments.format,
-      {.sets = arguments.several_sets ? Sets::kSeveral : Sets::kOne, .columns = arguments.columns});
+  Inputs inputs =
+      ListInputs(arguments.inputs, arguments.format,
+                 {.rules = {.mode = RuleOptions::Mode::kDefer,
+                            .sets = arguments.several_sets ? Sets::kSeveral : Sets::kOne,
+                            .allowed = arguments.allowed},
+                  .columns = arguments.columns});
   if (inputs.format.header().size() > kHeaderBytesMax) {
     throw Error(ErrorKind::kInvalid,
                 "{}: its {} {}, and a cluster keeps at most {}. `eshuf "
@@ -170,7 +173,7 @@ void Add(const Arguments& arguments) {
              {"files_left_out", inputs.files_left_out},
              {"blank_lines_skipped", result.counts.blank_lines_skipped()},
              {"headers_skipped", result.counts.headers_skipped()},
-             {"header_notes", HeaderNotes(inputs.format, inputs.files)},
+             {"header_notes", inputs.notes},
              {"members_skipped", result.counts.members_skipped()},
              {"remainder_bytes_skipped", result.counts.remainder_bytes_skipped()}});
 }
@@ -248,6 +251,7 @@ void AddDatasetCommands(CLI::App& app) {
       ->required();
   add->add_option("--format", arguments->format, "The format, if the file names do not settle it");
   AddColumnsOption(*add, arguments->columns);
+  AddAllowOption(*add, arguments->allowed);
   add->add_flag("--several-sets", arguments->several_sets,
                 "Read all files, even outputs beside other data, or copies of a file");
   add->add_flag("--in-place", arguments->in_place,

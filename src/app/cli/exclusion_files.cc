@@ -145,7 +145,8 @@ std::string RealPathOf(const std::string& path) {
 NumberSets ReadExclusions(std::span<const std::string> paths, const Inputs& inputs) {
   ExclusionReader reader;
   for (const std::string& path : paths) {
-    const Inputs lists = ListInputs({&path, 1}, "lines", {.sets = Sets::kSeveral});
+    const Inputs lists =
+        ListInputs({&path, 1}, "lines", {.rules = {.mode = RuleOptions::Mode::kOff}});
     if (lists.files_left_out > 0 && lists.files_left_out > EmptyHiddenFiles(path)) {
       throw Error(ErrorKind::kInvalid,
                   "{} has {} file(s) that would be passed over for their names, such as those that "

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "records/input/rules/rules.h"
 #include "runtime/base/bytes.h"
 
 namespace eshuf {
@@ -38,6 +39,14 @@ inline void AddColumnsOption(CLI::App& command, std::vector<std::string>& column
       ->delimiter(',')
       ->allow_extra_args(false)
       ->type_name("NAME,...");
+}
+
+inline void AddAllowOption(CLI::App& command, std::vector<std::string>& rules) {
+  command.add_option("--allow", rules, "Read the inputs although these rules would refuse them")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->type_name("RULE,...")
+      ->check(CLI::IsMember(RuleNames()).description(""));
 }
 
 }  // namespace eshuf

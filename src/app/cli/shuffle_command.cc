@@ -162,6 +162,7 @@ void AddShuffleCommand(CLI::App& app) {
   command.add_option("--format", options.format,
                      fmt::format("{}; by default it follows the file names", kFormatNames));
   AddColumnsOption(command, options.columns);
+  AddAllowOption(command, options.allowed);
   command.add_flag("--several-sets", options.several_sets,
                    "Read all files, even outputs beside other data, or copies of a file");
   command.add_option("--compress", arguments->compress, "Compress the shards")

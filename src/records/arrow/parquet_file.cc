@@ -11,6 +11,7 @@
 
 #include "records/files/storage.h"
 #include "records/format/magic.h"
+#include "records/format/parquet_header.h"
 #include "records/format/record_format.h"
 #include "records/format/refusal.h"
 #include "records/input/hole_finder.h"
@@ -129,19 +130,54 @@ class StoredBytes final : public arrow::io::RandomAccessFile {
 namespace {
 
 constexpr uint64_t kColumnBufferBytesMin = 4 * kKiB;
+constexpr size_t kStartBytes = 7;
+
+StoredRange RangeOf(const parquet::ColumnChunkMetaData& chunk) {
+  const bool dictionary = chunk.has_dictionary_page() && chunk.dictionary_page_offset() > 0;
+  const int64_t begin = dictionary ? chunk.dictionary_page_offset() : chunk.data_page_offset();
+  if (begin < 0 || chunk.total_compressed_size() < 0 ||
+      chunk.total_compressed_size() > std::numeric_limits<int64_t>::max() - begin) {
+    throw parquet::ParquetException("its footer gives a column no valid place");
+  }
+  return {.begin = begin, .end = begin + chunk.total_compressed_size()};
+}
+
+// The end of the last thing that the footer points to: a column, an index or a Bloom filter.
+int64_t DescribedEnd(const parquet::FileMetaData& metadata, int64_t footer_offset) {
+  int64_t end = std::ssize(kParquetMagic);
+  const auto add = [&](int64_t offset, int64_t length) {
+    if (offset >= 0 && length >= 0 && length <= footer_offset - offset) {
+      end = std::max(end, offset + length);
+    }
+  };
+  for (int number = 0; number < metadata.num_row_groups(); ++number) {
+    const auto group = metadata.RowGroup(number);
+    for (int column = 0; column < group->num_columns(); ++column) {
+      const auto chunk = group->ColumnChunk(column);
+      const StoredRange pages = RangeOf(*chunk);
+      add(pages.begin, pages.end - pages.begin);
+      add(chunk->bloom_filter_offset().value_or(0), chunk->bloom_filter_length().value_or(0));
+      for (const auto& index : {chunk->GetColumnIndexLocation(), chunk->GetOffsetIndexLocation()}) {
+        if (index) add(index->offset, index->length);
+      }
+    }
+  }
+  return end;
+}
+
+// After its magic, a file has a page's header or its footer. In Thrift, either begins with a small
+// first field of 32 bits, and a second that is such a number or a list.
+bool BeginsAsParquet(std::string_view bytes) {
+  return bytes.size() >= kStartBytes && bytes.starts_with(kParquetMagic) && bytes[4] == '\x15' &&
+         static_cast<uint8_t>(bytes[5]) <= 6 && (bytes[6] == '\x15' || bytes[6] == '\x19');
+}
 
 // Adds the ranges of its compressed columns to `compressed`.
 StoredRange RangeOf(const parquet::RowGroupMetaData& group, std::vector<StoredRange>& compressed) {
   StoredRange range{.begin = std::numeric_limits<int64_t>::max()};
   for (int column = 0; column < group.num_columns(); ++column) {
     const auto chunk = group.ColumnChunk(column);
-    const bool dictionary = chunk->has_dictionary_page() && chunk->dictionary_page_offset() > 0;
-    const int64_t begin = dictionary ? chunk->dictionary_page_offset() : chunk->data_page_offset();
-    if (begin < 0 || chunk->total_compressed_size() < 0 ||
-        chunk->total_compressed_size() > std::numeric_limits<int64_t>::max() - begin) {
-      throw parquet::ParquetException("its footer gives a column no valid place");
-    }
-    const int64_t end = begin + chunk->total_compressed_size();
+    const auto [begin, end] = RangeOf(*chunk);
     range = {.begin = std::min(range.begin, begin), .end = std::max(range.end, end)};
     // The other codecs may store a whole page as it is.
     if (chunk->compression() == parquet::Compression::SNAPPY ||
@@ -247,6 +283,27 @@ std::unique_ptr<parquet::ParquetFileReader> ParquetFile::OpenFor(int group, uint
     properties.set_buffer_size(static_cast<int64_t>(std::max(share, kColumnBufferBytesMin)));
   }
   return parquet::ParquetFileReader::Open(bytes_, properties, footer_->metadata);
+}
+
+// A footer's offsets count from the start of its own file. So if other files stand before that, as
+// many bytes before the footer seem unused. Writers also keep things there that no offset leads to,
+// so only the start of a file at that distance proves a joint.
+uint64_t ParquetFile::FindLastJoint() {
+  constexpr int64_t kEndBytes = 8;  // The footer's size, and the magic.
+  constexpr int64_t kStepBytes = kMiB;
+  const parquet::FileMetaData& metadata = *footer_->metadata;
+  const int64_t footer_offset = *bytes_->GetSize() - kEndBytes - metadata.size();
+  for (int64_t last = footer_offset - DescribedEnd(metadata, footer_offset); last > 0;
+       last -= kStepBytes) {
+    const int64_t first = std::max<int64_t>(last - kStepBytes + 1, 1);
+    std::string bytes(last - first + kStartBytes, '\0');
+    bytes.resize(*bytes_->ReadAt(first, std::ssize(bytes), bytes.data()));
+    for (size_t at = bytes.rfind(kParquetMagic); at != std::string::npos;
+         at = at == 0 ? std::string::npos : bytes.rfind(kParquetMagic, at - 1)) {
+      if (BeginsAsParquet(std::string_view(bytes).substr(at))) return first + at;
+    }
+  }
+  return 0;
 }
 
 void ParquetFile::CheckUnchanged() { bytes_->reader().CheckUnchanged(); }

@@ -36,6 +36,9 @@ class ParquetFile {
   std::unique_ptr<parquet::ParquetFileReader> OpenFor(int group, uint64_t ahead_bytes,
                                                       arrow::MemoryPool& pool);
 
+  // If this is several Parquet files end to end, where the last begins. Otherwise 0.
+  uint64_t FindLastJoint();
+
   void CheckUnchanged();
 
  private:

@@ -12,7 +12,7 @@
 #include "records/format/file_names.h"
 #include "records/input/extent_reader.h"
 #include "records/input/parquet_library.h"
-#include "records/input/parquet_tables.h"
+#include "records/input/partitions.h"
 #include "runtime/base/memory.h"
 
 namespace eshuf {

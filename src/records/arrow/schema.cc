@@ -292,9 +292,10 @@ void RequireArrow() {}
 
 pb::ParquetSchema ReadParquetSchema(const pb::InputFile& file,
                                     std::span<const std::string> folder_keys,
-                                    std::span<const std::string> columns) {
+                                    std::span<const std::string> columns, uint64_t* last_joint) {
   ParquetFile opened(file);
   try {
+    if (last_joint != nullptr) *last_joint = opened.FindLastJoint();
     return SchemaOf(opened, folder_keys, columns);
   } catch (const Error&) {
     throw;

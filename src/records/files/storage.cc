@@ -1,6 +1,7 @@
 #include "records/files/storage.h"
 
 #include <algorithm>
+#include <filesystem>
 
 #include "records/files/local_storage.h"
 #include "records/files/s3_storage.h"
@@ -39,6 +40,11 @@ std::string JoinPath(std::string_view folder, std::string_view name) {
   std::string path(folder);
   if (!path.empty() && !path.ends_with('/')) path += '/';
   return path += name;
+}
+
+std::string FullPath(std::string_view path) {
+  if (IsS3Url(path)) return std::string(path);
+  return std::filesystem::absolute(path.empty() ? "." : path).lexically_normal();
 }
 
 std::optional<std::set<std::string>> NamesIfAllowed(std::string_view folder) {

@@ -108,6 +108,9 @@ void RequireLocalPath(std::string_view path);
 
 std::string JoinPath(std::string_view folder, std::string_view name);
 
+// The same for `d/a` and `./d/a`.
+std::string FullPath(std::string_view path);
+
 // Whether a file or folder of this name is left out when the folder that holds it is an input.
 inline bool IsHiddenName(std::string_view name) {
   return name.starts_with('.') || name.starts_with('_');

@@ -15,6 +15,17 @@ std::string_view FolderOf(std::string_view path) {
   return path.substr(0, path.rfind('/') + 1);
 }
 
+std::string_view FolderName(std::string_view folder) {
+  return LastComponent(folder.substr(0, folder.size() - 1));
+}
+
+bool IsSplitName(std::string_view name) {
+  constexpr std::array kSplitWords =
+      std::to_array<std::string_view>({"train", "training", "validation", "valid", "dev", "val",
+                                       "test", "testing", "eval", "evaluation"});
+  return std::ranges::count(kSplitWords, boost::to_lower_copy(std::string(name))) > 0;
+}
+
 std::string DecodedName(std::string_view path) {
   std::string name = boost::to_lower_copy(std::string(LastComponent(path)));
   if (name.ends_with(".tgz")) return name.substr(0, name.size() - 2) + "ar";

@@ -18,6 +18,13 @@ std::string_view LastComponent(std::string_view path);
 // With its last slash. That of a folder is the one above it, and that of the topmost is empty.
 std::string_view FolderOf(std::string_view path);
 
+// The name of a folder whose path ends with a slash.
+std::string_view FolderName(std::string_view folder);
+
+// Whether Hugging Face's `datasets` takes this word for a split's name, as it does `train` or
+// `dev`.
+bool IsSplitName(std::string_view name);
+
 // A file's name in lower case, without its folder and without a suffix such as ".gz".
 std::string DecodedName(std::string_view path);
 

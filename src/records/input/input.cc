@@ -9,15 +9,16 @@
 #include "records/format/file_names.h"
 #include "records/format/format_names.h"
 #include "records/format/parquet_header.h"
+#include "records/format/set_names.h"
 #include "records/format/text/csv_header.h"
 #include "records/input/extent_reader.h"
 #include "records/input/key_ledger.h"
 #include "records/input/megatron_files.h"
 #include "records/input/own_output.h"
+#include "records/input/parquet_library.h"
 #include "records/input/parquet_tables.h"
-#include "records/input/text_parts.h"
+#include "records/input/rules/checks.h"
 #include "records/input/token_files.h"
-#include "records/input/uncommitted_files.h"
 
 namespace eshuf {
 namespace {
@@ -141,6 +142,53 @@ void SettleFormat(std::string_view format_name, const std::vector<std::string>& 
   }
 }
 
+// `split` leaves a header in the first part, a program puts it in all, and JSON has several lines
+// in the largest.
+void MarkFollowingParts(Inputs& inputs) {
+  std::map<std::string, std::vector<pb::InputFile*>> tables;
+  for (pb::InputFile& file : inputs.files) {
+    const std::optional<std::string> table = TableOfPart(file.path());
+    if (table && file.size() > 0) tables[*table].push_back(&file);
+  }
+  for (const auto& [table, parts] : tables) {
+    for (pb::InputFile* part : parts) part->set_follows_part(true);
+    std::ranges::max(parts, {}, &pb::InputFile::size)->clear_follows_part();
+    if (inputs.format.name() != "jsonl") parts.front()->clear_follows_part();
+  }
+}
+
+void Settle(std::span<const std::string> paths, std::string_view format_name,
+            const ListingOptions& options, Inputs& inputs) {
+  if (format_name.ends_with(kUnchecked)) {
+    format_name.remove_suffix(kUnchecked.size());
+    for (pb::InputFile& file : inputs.files) file.set_accepted(true);
+  }
+  const Evidence evidence{.paths = paths, .format_name = format_name, .columns = options.columns};
+  Inspect(Stage::kListed, options.rules, evidence, inputs);
+  const std::string named = PairTokenFiles(format_name, inputs);
+  format_name = named;
+  CheckStreamsDiffer(inputs.files);
+  const std::vector<std::string> written = ShardFormats(
+      inputs.files, [&](uint64_t bytes) { options.admit_manifests(inputs.files, bytes); });
+  if (AreParquet(inputs.files, format_name.empty() ? written.front() : format_name)) {
+    return SettleParquet(paths, format_name, options, inputs);
+  }
+  if (!options.columns.empty()) {
+    throw Error(ErrorKind::kInvalid,
+                "--columns is for Parquet. Other records are kept as they are");
+  }
+  SettleFormat(format_name, written, inputs);
+  if (inputs.format.name().starts_with("fixed:")) SettleTokenFiles(inputs);
+  if (inputs.format.guessed() && MakeRecordFormat(inputs.format)->is_text()) {
+    MarkFollowingParts(inputs);
+  }
+  Inspect(Stage::kFormatKnown, options.rules, evidence, inputs);
+  if (HasKeys(inputs.format)) CountNamesakes(inputs);
+  if (inputs.format.new_keys()) FindNamesakesApart(inputs);
+  inputs.notes = HeaderNotes(inputs.format, inputs.files);
+  std::ranges::move(PartitionNotes(paths, inputs), std::back_inserter(inputs.notes));
+}
+
 // Where the file's extents begin, but for the first.
 std::vector<uint64_t> SplitPoints(const pb::Format& format, const RecordFormat& record_format,
                                   const pb::InputFile& file, uint64_t unit_bytes) {
@@ -193,32 +241,14 @@ Inputs ListSources(std::span<const std::string> paths, std::string_view format_n
                     : ": metadata, and names that begin with . or _ are left out");
   }
   LeaveOutDescriptions(inputs);
-  if (options.sets != Sets::kSeveral) RefuseUncommittedFiles(inputs.files);
-  if (format_name.ends_with(kUnchecked)) {
-    format_name.remove_suffix(kUnchecked.size());
-    for (pb::InputFile& file : inputs.files) file.set_accepted(true);
+  try {
+    Settle(paths, format_name, options, inputs);
+  } catch (const ArrowNeeded&) {
+    throw;
+  } catch (const Error& error) {
+    if (inputs.refusal && error.kind() == ErrorKind::kInvalid) throw Error(*inputs.refusal);
+    throw;
   }
-  const std::string named = PairTokenFiles(format_name, inputs);
-  format_name = named;
-  CheckStreamsDiffer(inputs.files);
-  const std::vector<std::string> written = ShardFormats(
-      inputs.files, [&](uint64_t bytes) { options.admit_manifests(inputs.files, bytes); });
-  if (AreParquet(inputs.files, format_name.empty() ? written.front() : format_name)) {
-    SettleParquet(paths, format_name, options, inputs);
-    return inputs;
-  }
-  if (!options.columns.empty()) {
-    throw Error(ErrorKind::kInvalid,
-                "--columns is for Parquet. Other records are kept as they are");
-  }
-  SettleFormat(format_name, written, inputs);
-  if (inputs.format.name().starts_with("fixed:")) SettleTokenFiles(inputs);
-  RequireSets(options.sets, paths, inputs.files);
-  if (inputs.format.guessed() && MakeRecordFormat(inputs.format)->is_text()) {
-    CompareTextParts(inputs);
-  }
-  if (HasKeys(inputs.format)) CountNamesakes(inputs);
-  if (inputs.format.new_keys()) FindNamesakesApart(inputs);
   return inputs;
 }
 

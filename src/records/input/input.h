@@ -17,7 +17,7 @@
 
 #include "records/format/format.pb.h"
 #include "records/format/skipped.h"
-#include "records/input/one_set.h"
+#include "records/input/rules/rules.h"
 #include "runtime/base/error.h"
 
 namespace eshuf {
@@ -30,10 +30,12 @@ struct Inputs {
   std::optional<std::pair<std::string, std::string>> namesakes_apart;
   // By path, of the files and indexes that have links on their way. See FindRealPaths.
   std::map<std::string, std::string> real_paths{};
+  std::optional<Error> refusal{};    // By a rule, if that was deferred.
+  std::vector<std::string> notes{};  // For the user, on how the files were understood.
 };
 
 struct ListingOptions {
-  Sets sets = Sets::kOne;
+  RuleOptions rules{};
   std::vector<std::string> columns{};  // Of Parquet, those to keep. All, if there are none.
 
   // The rest keeps the listing within a command's memory.

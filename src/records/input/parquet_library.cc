@@ -7,7 +7,8 @@ void RequireArrow() { throw ArrowNeeded(); }
 
 pb::ParquetSchema ReadParquetSchema(const pb::InputFile& /*file*/,
                                     std::span<const std::string> /*folder_keys*/,
-                                    std::span<const std::string> /*columns*/) {
+                                    std::span<const std::string> /*columns*/,
+                                    uint64_t* /*last_joint*/) {
   throw ArrowNeeded();
 }
 

@@ -29,10 +29,12 @@ class ArrowNeeded : public Error {
 void RequireArrow();
 
 // Each of `folder_keys` that the file lacks becomes a column. If there are `columns`, only those
-// are kept, in their order.
+// are kept, in their order. If several files were joined into this one, `last_joint` is set to
+// where the last begins.
 pb::ParquetSchema ReadParquetSchema(const pb::InputFile& file,
                                     std::span<const std::string> folder_keys,
-                                    std::span<const std::string> columns);
+                                    std::span<const std::string> columns,
+                                    uint64_t* last_joint = nullptr);
 
 // Puts the one file that shards are modelled on in the place of the schema's files.
 void SettleSchema(pb::ParquetSchema& schema);

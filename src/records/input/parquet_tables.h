@@ -1,7 +1,6 @@
 // Folders of Parquet files as tools leave them: repositories, and tables cut into partitions.
 #pragma once
 
-#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -9,15 +8,6 @@
 #include "records/input/input.h"
 
 namespace eshuf {
-
-// Writers move the columns that they partition by into the names of folders, as `lang=en`.
-struct Partition {
-  std::string key;
-  std::optional<std::string> value;  // None for the rows in which the column is null.
-};
-
-// That of the innermost folder of the file's path that has this key.
-std::optional<Partition> FindPartition(std::string_view path, std::string_view key);
 
 // Whether the files are Parquet: by `format_name`, which is --format, or else by a name or by the
 // first file's content.

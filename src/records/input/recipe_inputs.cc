@@ -133,7 +133,7 @@ void RequireFormat(const pb::Format& format, const Recipe& recipe) {
 // The digests tell whether these are the right files, so nothing need be guessed from their names.
 Inputs ListForRecipe(const Recipe& recipe, std::span<const std::string> paths,
                      std::string_view format_name, ListingOptions options) {
-  options.sets = Sets::kSeveral;
+  options.rules.mode = RuleOptions::Mode::kOff;
   if (options.columns.empty()) options.columns = recipe.columns;
   std::string name(format_name.empty() ? recipe.read_as : format_name);
   if (name == kParquetName) name += kUnchecked;  // Its schemas are checked as it is listed.

@@ -85,6 +85,9 @@ class Upload {
 
  private:
   Task<> LoadAndSeal() {
+    // Rules judge only new data, so that none can stand in the way of a repair.
+    if (session_->sending() && inputs_ != nullptr && inputs_->refusal)
+      throw Error(*inputs_->refusal);
     pb::SealReply reply = session_->grant().arrived();
     if (session_->grant().resumes()) co_await part_->leftovers.Find(*session_);
     if (!session_->sending() && inputs_ != nullptr) {

@@ -1,12 +1,12 @@
-#include "records/input/text_parts.h"
+// What only several files of text show together, where their names chose the format.
 
 #include <algorithm>
-#include <map>
 
 #include "records/files/storage.h"
 #include "records/format/file_names.h"
-#include "records/format/set_names.h"
+#include "records/format/format_names.h"
 #include "records/input/extent_reader.h"
+#include "records/input/rules/checks.h"
 
 namespace eshuf {
 namespace {
@@ -36,39 +36,30 @@ std::span<const pb::InputFile> PiecesAtStart(std::span<const pb::InputFile> file
   return all_taken && (round || count > 2) ? files.first(count) : files.first(0);
 }
 
-void RefuseCutText(std::span<const pb::InputFile> files) {
-  for (; files.size() > 1; files = files.subspan(1)) {
+}  // namespace
+
+void CheckCutText(const Evidence& evidence) {
+  const pb::Format& format = evidence.inputs->format;
+  if (!format.guessed() || !MakeRecordFormat(format)->is_text()) return;
+  for (std::span files = evidence.inputs->files; files.size() > 1; files = files.subspan(1)) {
     const std::span<const pb::InputFile> pieces = PiecesAtStart(files);
     for (size_t index = 0; index + 1 < pieces.size() && CanReread(pieces[index]); ++index) {
       const pb::InputFile& piece = pieces[index];
       std::string last(1, '\n');
       StorageFor(piece.path()).Open(piece)->Read(piece.size() - 1, last);
       if (last == "\n") continue;
-      throw Error(ErrorKind::kInvalid,
-                  "{} seems to end within a line that goes on in {}, as after `split -b`. Join the "
-                  "pieces, or pipe them in through `cat`. If they are whole, name their --format",
-                  piece.path(), pieces[index + 1].path());
+      throw Finding(
+          "{} seems to end within a line that goes on in {}, as after `split -b`. Join the "
+          "pieces, or pipe them in through `cat`",
+          piece.path(), pieces[index + 1].path());
     }
   }
 }
 
-// `split` leaves a header in the first part, a program puts it in all, and JSON has several lines
-// in the largest.
-void MarkFollowingParts(Inputs& inputs) {
-  std::map<std::string, std::vector<pb::InputFile*>> tables;
-  for (pb::InputFile& file : inputs.files) {
-    const std::optional<std::string> table = TableOfPart(file.path());
-    if (table && file.size() > 0) tables[*table].push_back(&file);
-  }
-  for (const auto& [table, parts] : tables) {
-    for (pb::InputFile* part : parts) part->set_follows_part(true);
-    std::ranges::max(parts, {}, &pb::InputFile::size)->clear_follows_part();
-    if (inputs.format.name() != "jsonl") parts.front()->clear_follows_part();
-  }
-}
-
 // Words above words look like any row, but not if they begin two different files.
-void RefuseCommonFirstRow(const Inputs& inputs) {
+void CheckCommonFirstRow(const Evidence& evidence) {
+  const Inputs& inputs = *evidence.inputs;
+  if (!inputs.format.guessed() || inputs.format.extension() != "tsv") return;
   const pb::InputFile& one = inputs.files.front();
   const pb::InputFile& other = inputs.files.back();
   if (one.path() == other.path() || one.stream() || other.stream() || one.shard()) return;
@@ -76,19 +67,8 @@ void RefuseCommonFirstRow(const Inputs& inputs) {
   const std::string others = ReadFileStart(inputs.format, other, /*check_length=*/false).below;
   const std::string first = rows.substr(0, rows.find('\n') + 1);
   if (first.find('\t') == std::string::npos || !others.starts_with(first) || rows == others) return;
-  throw Error(
-      ErrorKind::kInvalid,
-      "{} and {} begin with the same row. If it is their header, use --format tsv. If it is "
-      "a record, use --format lines",
-      one.path(), other.path());
-}
-
-}  // namespace
-
-void CompareTextParts(Inputs& inputs) {
-  RefuseCutText(inputs.files);
-  MarkFollowingParts(inputs);
-  if (inputs.format.extension() == "tsv") RefuseCommonFirstRow(inputs);
+  throw Finding("{} and {} begin with the same row. If it is their header, use --format tsv",
+                one.path(), other.path());
 }
 
 }  // namespace eshuf

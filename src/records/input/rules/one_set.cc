@@ -1,50 +1,33 @@
-#include "records/input/one_set.h"
+// Second sets of files beside the data, as the files' paths show them.
 
 #include <algorithm>
 #include <cerrno>
-#include <filesystem>
 #include <map>
 #include <set>
 #include <vector>
 
 #include "records/files/posix_files.h"
+#include "records/files/storage.h"
 #include "records/format/file_names.h"
 #include "records/format/set_names.h"
-#include "records/input/megatron_sets.h"
 #include "records/input/own_output.h"
-#include "records/input/splits.h"
+#include "records/input/rules/checks.h"
 #include "records/s3/location.h"
 #include "runtime/base/error.h"
 
 namespace eshuf {
 namespace {
 
-using Files = std::span<const pb::InputFile* const>;
+[[noreturn]] void Refuse(std::string_view sets) { throw SeveralSets(sets); }
 
-[[noreturn]] void Refuse(std::string_view sets) {
-  throw Error(ErrorKind::kInvalid,
-              "the inputs are several sets of files: {}. Leave one out. To read them all, add "
-              "--several-sets",
-              sets);
-}
+}  // namespace
 
-// Each input is also judged alone, or the name of a folder `test/` would hide the splits within it.
-void CheckSplits(Files files) {
-  std::vector<std::string> paths;
-  std::map<uint32_t, std::vector<std::string>> by_input;
-  for (const pb::InputFile* file : files) {
-    if (file->stream()) continue;
-    paths.push_back(FullPath(file->path()));
-    by_input[file->source()].push_back(paths.back());
-  }
-  if (by_input.size() > 1) {
-    for (const auto& [input, its_paths] : by_input) RefuseMixedSplits(its_paths);
-  }
-  if (!paths.empty()) RefuseMixedSplits(paths);
+Finding SeveralSets(std::string_view sets) {
+  return Finding("the inputs are several sets of files: {}. Leave one out", sets);
 }
 
 // Epochs that are written beside their data are found by the next run's glob.
-void CheckOutputs(Files files) {
+void CheckOutputs(const Evidence& evidence) {
   std::map<std::string_view, bool> has_manifest;
   const auto output_of = [&](const pb::InputFile* file) -> std::optional<std::string_view> {
     if (!LastComponent(file->path()).starts_with("shard-")) return std::nullopt;
@@ -52,10 +35,11 @@ void CheckOutputs(Files files) {
     if (first) folder->second = HasOwnManifest(folder->first);
     return folder->second ? std::optional(folder->first) : std::nullopt;
   };
-  const auto shard = std::ranges::find_if(files, [&](auto file) { return !!output_of(file); });
-  if (shard == files.end()) return;
+  const auto shard =
+      std::ranges::find_if(evidence.files, [&](auto file) { return !!output_of(file); });
+  if (shard == evidence.files.end()) return;
   const std::string_view output = FolderOf((*shard)->path());
-  for (const pb::InputFile* file : files) {
+  for (const pb::InputFile* file : evidence.files) {
     const std::optional<std::string_view> own = output_of(file);
     if (own && FullPath(*own) == FullPath(output)) continue;
     Refuse(fmt::format("{} is an earlier output, which may have the records of {}",
@@ -63,10 +47,10 @@ void CheckOutputs(Files files) {
   }
 }
 
-void CheckSeries(Files files) {
+void CheckSeries(const Evidence& evidence) {
   std::map<std::string, std::pair<uint64_t, std::string_view>> counts;
   std::map<std::pair<std::string, uint64_t>, std::string_view> numbers;
-  for (const pb::InputFile* file : files) {
+  for (const pb::InputFile* file : evidence.files) {
     const std::string& path = file->path();
     const std::optional<PlaceInSeries> place = PlaceInSeriesOf(FullPath(path));
     if (!place) continue;
@@ -78,14 +62,14 @@ void CheckSeries(Files files) {
   }
 }
 
-void CheckCopies(Files files) {
+void CheckCopies(const Evidence& evidence) {
   std::map<std::string, std::string_view, std::less<>> paths;  // By their plain paths.
   const auto refuse = [](std::string_view original, std::string_view copy) {
     Refuse(original == copy ? fmt::format("two of them hold {}", copy)
                             : fmt::format("by their names, {} and {} seem to hold the same records",
                                           original, copy));
   };
-  for (const pb::InputFile* file : files) {
+  for (const pb::InputFile* file : evidence.files) {
     const auto [taken, first] = paths.try_emplace(PlainPath(FullPath(file->path())), file->path());
     if (!first) refuse(taken->second, file->path());
   }
@@ -99,9 +83,9 @@ void CheckCopies(Files files) {
 }
 
 // Only files of one size and time need a second `stat`.
-void CheckLinks(Files files) {
+void CheckLinks(const Evidence& evidence) {
   std::map<std::pair<uint64_t, std::string_view>, std::vector<const pb::InputFile*>> alike;
-  for (const pb::InputFile* file : files) {
+  for (const pb::InputFile* file : evidence.files) {
     if (file->size() == 0 || IsS3Url(file->path())) continue;
     alike[{file->size(), file->version()}].push_back(file);
   }
@@ -117,9 +101,9 @@ void CheckLinks(Files files) {
   }
 }
 
-void CheckCompanions(Files files) {
+void CheckCompanions(const Evidence& evidence) {
   std::set<std::string> folders;
-  for (const pb::InputFile* file : files) {
+  for (const pb::InputFile* file : evidence.files) {
     const std::string path = FullPath(file->path());
     std::string_view folder = FolderOf(path);
     while (!folder.empty() && folders.emplace(folder).second) folder = FolderOf(folder);
@@ -128,35 +112,6 @@ void CheckCompanions(Files files) {
     const std::optional<std::string> data = DataFolderBeside(folder);
     if (!data || !folders.contains(*data)) continue;
     Refuse(fmt::format("by its name, {} describes or repeats the records of {}", folder, *data));
-  }
-}
-
-void CheckMegatronSets(Files files) {
-  if (const std::optional<std::string> sets = FindMegatronSets(files)) Refuse(*sets);
-}
-
-}  // namespace
-
-std::string FullPath(std::string_view path) {
-  if (IsS3Url(path)) return std::string(path);
-  return std::filesystem::absolute(path.empty() ? "." : path).lexically_normal();
-}
-
-void RequireSets(Sets allowed, std::span<const std::string> paths,
-                 std::span<const pb::InputFile> files) {
-  if (allowed == Sets::kSeveral) return;
-  std::map<std::string_view, size_t> times_given;
-  std::vector<size_t> set_of_input;
-  for (const std::string& path : paths) {
-    set_of_input.push_back(allowed == Sets::kOne ? times_given[path]++ : set_of_input.size());
-  }
-  std::map<size_t, std::vector<const pb::InputFile*>> sets;
-  for (const pb::InputFile& file : files) sets[set_of_input[file.source()]].push_back(&file);
-  for (const auto& [number, set] : sets) {
-    for (const auto check : {CheckSplits, CheckCopies, CheckLinks, CheckOutputs, CheckSeries,
-                             CheckCompanions, CheckMegatronSets}) {
-      check(set);
-    }
   }
 }
 

@@ -1,23 +1,20 @@
-#include "records/input/splits.h"
+// Training, validation and test splits, as Hugging Face's `datasets` tells them by their names.
 
 #include <algorithm>
-#include <array>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <map>
 #include <set>
 #include <string_view>
 
+#include "records/files/storage.h"
 #include "records/format/file_names.h"
-#include "runtime/base/error.h"
+#include "records/input/rules/checks.h"
 
 namespace eshuf {
 namespace {
 
 // The library lacks `=`, and so would not see the partition `split=test`.
 constexpr std::string_view kBetweenWords = "-._ 0123456789/=";
-constexpr std::array kSplitWords =
-    std::to_array<std::string_view>({"train", "training", "validation", "valid", "dev", "val",
-                                     "test", "testing", "eval", "evaluation"});
 
 bool IsTraining(std::string_view split) { return split == "train" || split == "training"; }
 
@@ -29,7 +26,7 @@ Splits SplitsIn(std::string_view path, size_t begin, size_t end) {
   while (begin < end) {
     const size_t stop = std::min(end, path.find_first_of(kBetweenWords, begin));
     const std::string word = boost::to_lower_copy(std::string(path.substr(begin, stop - begin)));
-    if (std::ranges::count(kSplitWords, word) > 0) {
+    if (IsSplitName(word)) {
       const bool whole_folder = path.substr(stop).starts_with('/');
       splits.emplace(word, std::string(path.substr(0, stop)) + (whole_folder ? "/" : "*"));
     }
@@ -65,10 +62,10 @@ class SplitsOfFiles {
         const auto other = std::ranges::find_if(
             words, [&](const std::string& word) { return !training_words.contains(word); });
         if (other == words.end()) continue;
-        throw Error(ErrorKind::kInvalid,
-                    "{0} holds several splits ({1}, {2}), whose records would be mixed. Name the "
-                    "files of one split, as in '{3}'. To mix them all, add --several-sets",
-                    folder, train->first, *other, train->second);
+        throw Finding(
+            "{0} holds several splits ({1}, {2}), whose records would be mixed. Name the "
+            "files of one split, as in '{3}'",
+            folder, train->first, *other, train->second);
       }
     }
   }
@@ -77,12 +74,7 @@ class SplitsOfFiles {
   std::map<std::set<std::string>, Splits> by_words_;
 };
 
-}  // namespace
-
-bool IsSplitName(std::string_view name) {
-  return std::ranges::count(kSplitWords, boost::to_lower_copy(std::string(name))) > 0;
-}
-
+// The paths are full ones. Only what lies below their common folder counts.
 void RefuseMixedSplits(std::span<const std::string> paths) {
   std::string_view top = FolderOf(paths.front());
   for (const std::string& path : paths) {
@@ -100,6 +92,23 @@ void RefuseMixedSplits(std::span<const std::string> paths) {
     numbered.Add(NumberedSplitOf(path));
   }
   for (const SplitsOfFiles* view : {&folders_first, &names, &numbered}) view->RefuseIfMixed(top);
+}
+
+}  // namespace
+
+// Each input is also judged alone, or the name of a folder `test/` would hide the splits within it.
+void CheckSplits(const Evidence& evidence) {
+  std::vector<std::string> paths;
+  std::map<uint32_t, std::vector<std::string>> by_input;
+  for (const pb::InputFile* file : evidence.files) {
+    if (file->stream()) continue;
+    paths.push_back(FullPath(file->path()));
+    by_input[file->source()].push_back(paths.back());
+  }
+  if (by_input.size() > 1) {
+    for (const auto& [input, its_paths] : by_input) RefuseMixedSplits(its_paths);
+  }
+  if (!paths.empty()) RefuseMixedSplits(paths);
 }
 
 }  // namespace eshuf

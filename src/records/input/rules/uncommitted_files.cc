@@ -1,4 +1,5 @@
-#include "records/input/uncommitted_files.h"
+// Databricks leaves the files of failed and overwritten writes in their folder for days, and only
+// markers beside them say which files count.
 
 #include <map>
 #include <nlohmann/json.hpp>
@@ -9,7 +10,7 @@
 #include "records/files/in_parallel.h"
 #include "records/files/storage.h"
 #include "records/format/file_names.h"
-#include "records/input/one_set.h"
+#include "records/input/rules/checks.h"
 #include "runtime/base/error.h"
 
 namespace eshuf {
@@ -69,25 +70,25 @@ void CheckFolder(const std::string& folder, std::span<const std::string> given) 
             ? !added->second.contains(DecodedName(name))
             : all.contains("_started_" + write) && !all.contains("_committed_" + write);
     if (!unfinished && !commits.removed.contains(DecodedName(name))) continue;
-    throw Error(ErrorKind::kInvalid,
-                "by Databricks' markers beside it, {} {}. Run VACUUM on the folder, name only the "
-                "files that count, or add --several-sets to read them all",
-                JoinPath(folder, name),
-                unfinished ? "is from a write that has not finished" : "has been overwritten");
+    throw Finding(
+        "by Databricks' markers beside it, {} {}. Run VACUUM on the folder, or name only the "
+        "files that count",
+        JoinPath(folder, name),
+        unfinished ? "is from a write that has not finished" : "has been overwritten");
   }
 }
 
 }  // namespace
 
-void RefuseUncommittedFiles(std::span<const pb::InputFile> files) {
+void CheckCommits(const Evidence& evidence) {
   std::map<std::string, std::vector<std::string>> by_folder;
-  for (const pb::InputFile& file : files) {
-    const std::string name(LastComponent(file.path()));
+  for (const pb::InputFile* file : evidence.files) {
+    const std::string name(LastComponent(file->path()));
     if (WriteOf(name).empty()) continue;
-    by_folder[std::string(FolderOf(FullPath(file.path())))].push_back(name);
+    by_folder[std::string(FolderOf(FullPath(file->path())))].push_back(name);
   }
   const std::vector folders(by_folder.begin(), by_folder.end());
-  InParallel(folders.size(), RequestsAtOnce(files.front().path()),
+  InParallel(folders.size(), RequestsAtOnce(evidence.files.front()->path()),
              [&](size_t index) { CheckFolder(folders[index].first, folders[index].second); });
 }
 

@@ -1,6 +1,8 @@
-#include "records/input/megatron_sets.h"
+// Megatron's tools leave several sets of files in one folder: partitions beside the file that joins
+// them, and a file for each field of the same documents, such as their text and their labels.
 
 #include <algorithm>
+#include <deque>
 #include <map>
 #include <set>
 #include <tuple>
@@ -9,6 +11,7 @@
 #include "records/files/in_parallel.h"
 #include "records/format/file_names.h"
 #include "records/input/megatron_files.h"
+#include "records/input/rules/checks.h"
 #include "records/input/source.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/checksum.h"
@@ -100,6 +103,24 @@ std::optional<Name> NameOf(const Outline& outline) {
               .field = name.substr(field)};
 }
 
+// Whether `whole` has documents of the part's first lengths in a row.
+bool HasLengthsOf(const Outline& whole, const Outline& part) try {
+  MegatronIndexFile opened(whole.index());
+  std::deque<uint32_t> lengths;
+  for (uint64_t next = 0, start = 0; next < whole.documents; ++next) {
+    const uint64_t bytes = opened.index.Measure(next, start);
+    start += bytes;
+    lengths.push_back(bytes / opened.index.type().bytes);
+    if (lengths.size() > part.first_lengths.size()) lengths.pop_front();
+    if (std::ranges::equal(lengths, part.first_lengths)) return true;
+  }
+  return false;
+} catch (const Error& error) {
+  if (error.kind() != ErrorKind::kInvalid) throw;
+  return false;  // Damage is for the file's reader to judge.
+}
+
+// Megatron numbers partitions from 0. Without that one, the number may be part of a corpus's name.
 std::optional<std::string> FindPartition(std::span<Outline> outlines) {
   constexpr size_t kDigitsMax = 3;  // A year is no partition's number.
   std::map<std::string, const Outline*> by_name;
@@ -114,6 +135,7 @@ std::optional<std::string> FindPartition(std::span<Outline> outlines) {
     if (number.size() > kDigitsMax || !ParseWholeNumber<uint16_t>(number)) continue;
     const auto whole = by_name.find(name->prefix.substr(0, joint) + name->field);
     if (whole == by_name.end() || whole->second->bytes <= part.bytes) continue;
+    if (ParseWholeNumber<uint16_t>(number) != 0 && !HasLengthsOf(*whole->second, part)) continue;
     return fmt::format("by its name, {} is a partition of {}", part.file->path(),
                        whole->second->file->path());
   }
@@ -151,21 +173,20 @@ std::optional<std::string> FindFields(std::span<Outline> outlines) {
 
 }  // namespace
 
-std::optional<std::string> FindMegatronSets(std::span<const pb::InputFile* const> files) {
+void CheckMegatronSets(const Evidence& evidence) {
   std::vector<Outline> outlines;
-  for (const pb::InputFile* file : files) {
+  for (const pb::InputFile* file : evidence.files) {
     const Outline outline{.file = file};
     // An output may repeat records, so two of its shards may begin alike.
     if (outline.index().path().ends_with(".idx") && !file->shard()) outlines.push_back(outline);
   }
-  if (outlines.size() < 2) return std::nullopt;
-  InParallel(outlines.size(), RequestsAtOnce(files.back()->path()),
+  if (outlines.size() < 2) return;
+  InParallel(outlines.size(), RequestsAtOnce(evidence.files.back()->path()),
              [&](size_t number) { Measure(outlines[number]); });
   std::erase_if(outlines, [](const Outline& outline) { return outline.bytes == 0; });
   for (const auto find : {FindPartition, FindJoined, FindFields}) {
-    if (std::optional<std::string> sets = find(outlines)) return sets;
+    if (const std::optional<std::string> sets = find(outlines)) throw SeveralSets(*sets);
   }
-  return std::nullopt;
 }
 
 }  // namespace eshuf

@@ -1,0 +1,50 @@
+// Runs the table of rules over the inputs of one command. Calls block.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "records/input/input.h"
+#include "runtime/base/error.h"
+
+namespace eshuf {
+
+// How far the listing has come when a rule runs.
+enum class Stage : uint8_t {
+  kListed,
+  kParquetListed,  // The files are taken for Parquet, but others may still be among them.
+  kFormatKnown,    // Only data is left. The format has its header, unless it is Parquet.
+  kFootersRead,    // Of Parquet.
+};
+
+// What a rule may look at. Nothing in it tells a shell's glob from names that were typed.
+struct Evidence {
+  struct JoinedFile {
+    std::string path;
+    uint64_t last_offset = 0;  // Where the last of the files within it begins.
+  };
+
+  std::span<const std::string> paths;  // As they were given.
+  std::string_view format_name;        // --format, or empty.
+  std::span<const std::string> columns;
+  const Inputs* inputs = nullptr;
+  std::span<const pb::InputFile* const> files{};  // All, or for a rule about sets those of one.
+  std::optional<JoinedFile> joined_parquet{};
+};
+
+// A rule's check throws this, with the cause and the way out. The rule's name is added to it.
+class Finding : public Error {
+ public:
+  template <typename... Args>
+  explicit Finding(fmt::format_string<Args...> message, Args&&... args)
+      : Error(ErrorKind::kInvalid, message, std::forward<Args>(args)...) {}
+};
+
+// Throws kInvalid for the first rule of this stage that the inputs break, unless `options` defer
+// that. Each file's source must be its place in `evidence.paths`.
+void Inspect(Stage stage, const RuleOptions& options, Evidence evidence, Inputs& inputs);
+
+}  // namespace eshuf

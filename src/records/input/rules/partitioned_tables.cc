@@ -1,0 +1,190 @@
+// Tables whose folders are partitions, and whose rows would be doubled or lose a column.
+
+#include <algorithm>
+#include <boost/algorithm/string/find.hpp>
+#include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string/trim.hpp>
+#include <map>
+#include <set>
+
+#include "records/files/storage.h"
+#include "records/format/file_names.h"
+#include "records/format/parquet_header.h"
+#include "records/format/text/csv_header.h"
+#include "records/format/text/quoting.h"
+#include "records/format/text/text_records.h"
+#include "records/input/partitions.h"
+#include "records/input/rules/checks.h"
+#include "records/input/source.h"
+#include "runtime/base/bytes.h"
+
+namespace eshuf {
+namespace {
+
+constexpr size_t kJsonSampleBytes = kMiB;
+
+bool IsTextTable(const pb::Format& format) {
+  return format.extension() == "jsonl" || format.extension() == "csv" ||
+         format.extension() == "tsv";
+}
+
+// Hive writes the keys of folders in lower case, whatever the column is called.
+bool NamesColumn(std::string_view header, const Dialect& dialect, std::string_view key) {
+  const Row names = FirstRow(header.substr(SeparatorLineBytes(header)),
+                             SeparatorsOf(header, dialect), dialect.quotes);
+  return std::ranges::any_of(names.fields, [&](std::string_view name) {
+    return boost::iequals(boost::trim_copy_if(name, boost::is_any_of("\" \r\n")), key);
+  });
+}
+
+// Within a JSON string every quote has a backslash before it, so only a key can match.
+bool HasJsonKey(std::string_view sample, std::string_view key) {
+  const std::string quoted = fmt::format("\"{}\"", key);
+  while (const auto found = boost::ifind_first(sample, quoted)) {
+    sample.remove_prefix(found.end() - sample.begin());
+    if (boost::trim_left_copy(sample).starts_with(':')) return true;
+  }
+  return false;
+}
+
+bool HasColumn(const pb::Format& format, const pb::InputFile& file, std::string_view key) {
+  if (format.name() != "jsonl") {
+    return !format.header().empty() &&
+           NamesColumn(format.header(), Dialect::Parse(format.name()), key);
+  }
+  const std::string sample = FirstBytesOf(file, kJsonSampleBytes);
+  return sample.find_first_not_of(kBlanks) == std::string::npos || HasJsonKey(sample, key);
+}
+
+struct FolderColumn {
+  std::set<std::string_view> names;      // Of its first two folders, as `label=pos`.
+  const pb::InputFile* first = nullptr;  // With bytes and a value, as is `last`.
+  const pb::InputFile* last = nullptr;
+  bool names_splits = true;
+  bool within_table = false;  // Or else far above what was given.
+};
+
+// The columns that the folders hold and the records of text lack, by their keys.
+std::map<std::string, FolderColumn> LostColumns(std::span<const std::string> paths,
+                                                const Inputs& inputs) {
+  if (!IsTextTable(inputs.format)) return {};
+  const Roots roots(paths);
+  std::map<std::string, FolderColumn> columns;
+  for (const pb::InputFile& file : inputs.files) {
+    if (file.shard() || file.stream() || file.path().find('=') == std::string::npos) continue;
+    const size_t root_bytes = roots.Of(file.path()).size();
+    for (auto folder = FolderOf(file.path()); !folder.empty(); folder = FolderOf(folder)) {
+      const std::optional<Partition> partition = PartitionOf(folder);
+      if (!partition) continue;
+      FolderColumn& column = columns[partition->key];
+      if (column.names.size() < 2) column.names.insert(FolderName(folder));
+      column.within_table |= folder.size() > root_bytes;
+      if (!partition->value || file.size() == 0) continue;
+      column.names_splits &= IsSplitName(*partition->value);
+      column.last = &file;
+      if (column.first == nullptr) column.first = &file;
+    }
+  }
+  std::erase_if(columns, [&](const auto& entry) {
+    const auto& [key, column] = entry;
+    return column.first == nullptr || (column.names.size() == 1 && !column.within_table) ||
+           (HasColumn(inputs.format, *column.first, key) &&
+            HasColumn(inputs.format, *column.last, key));
+  });
+  return columns;
+}
+
+}  // namespace
+
+// A writer that is told to append leaves the earlier folders where they are.
+void CheckOnePartitioning(const Evidence& evidence) {
+  const pb::Format& format = evidence.inputs->format;
+  if (!IsParquet(format) && !IsTextTable(format) && format.name() != "lines") return;
+  struct Entry {
+    std::string
+        key;  // Of the partition that leads to the file. Empty if the file lies right there.
+    std::string_view file;
+
+    [[nodiscard]] std::string Way() const {
+      return key.empty() ? "not partitioned" : fmt::format("partitioned by `{}`", key);
+    }
+  };
+  std::map<std::string, Entry> first_entries;  // By folder.
+  const auto add = [&](std::string_view folder, const Entry& entry) {
+    const Entry& first = first_entries.try_emplace(FullPath(folder), entry).first->second;
+    if (boost::iequals(first.key, entry.key)) return;
+    throw Finding(
+        "{}: its rows are {}, but those of {} are {}. Two ways of partitioning a table may hold "
+        "the "
+        "same rows twice. Leave one out",
+        entry.file, entry.Way(), first.file, first.Way());
+  };
+  const Roots roots(evidence.paths);
+  std::optional<std::string_view> previous_folder;
+  for (const pb::InputFile* file : evidence.files) {
+    const std::string& path = file->path();
+    if (file->stream() || file->size() == 0) continue;
+    if (std::exchange(previous_folder, FolderOf(path)) == FolderOf(path)) continue;
+    for (const std::string_view folder : roots.FoldersOf(path)) {
+      if (auto partition = PartitionOf(folder)) {
+        add(FolderOf(folder), {.key = std::move(partition->key), .file = path});
+      }
+    }
+    add(FolderOf(path), {.key = "", .file = path});
+  }
+}
+
+// One value for all records can be put back. Splits have their own rule.
+void CheckPartitionsOfText(const Evidence& evidence) {
+  for (const auto& [key, column] : LostColumns(evidence.paths, *evidence.inputs)) {
+    if (column.names.size() == 1 || column.names_splits) continue;
+    throw Finding(
+        "the column `{}` seems to be only in the names of partitions, such as {}/ and {}/, so the "
+        "shuffled records would lose it. Write the table with that column in its files, or as "
+        "Parquet",
+        key, *column.names.begin(), *column.names.rbegin());
+  }
+}
+
+// A folder such as `day=1` above a table is a partition after all if another `day=` lies beside it,
+// or above another input. It is not made a column, so that no input's rows depend on the others.
+void CheckPartitionsAboveParquet(const Evidence& evidence) {
+  if (!evidence.format_name.empty() || !evidence.columns.empty()) return;
+  const Roots roots(evidence.paths);
+  const pb::ParquetField row = ParseParquetHeader(evidence.inputs->format.header()).row();
+  std::set<std::string_view> seen;
+  std::map<std::string, std::string_view> first_names;  // By their keys.
+  for (const pb::InputFile& file : evidence.inputs->files) {
+    for (std::string_view folder = roots.Of(file.path());
+         !folder.empty() && seen.insert(folder).second; folder = FolderOf(folder)) {
+      const std::optional<Partition> partition = PartitionOf(folder);
+      if (!partition || FindChild(row, partition->key) != nullptr) continue;
+      const std::string_view above = FolderOf(folder);
+      const std::string_view name = FolderName(folder);
+      const size_t equals = name.find('=');
+      const auto is_sibling = [&](const std::string& other) {
+        return other != name && other.starts_with(name.substr(0, equals + 1));
+      };
+      const auto names = NamesIfAllowed(above.empty() ? "." : above);
+      const bool differs = first_names.try_emplace(partition->key, name).first->second != name;
+      if (!differs && (!names || std::ranges::none_of(*names, is_sibling))) continue;
+      throw Finding(
+          "{} seems to be a partition, but lies too far above the input to become a "
+          "column. For that column, make a glob of each such input, as in '{}{}[=]{}'",
+          folder, above, name.substr(0, equals),
+          roots.GivenWithin(roots.Of(file.path())).substr(above.size() + equals + 1));
+    }
+  }
+}
+
+std::vector<std::string> PartitionNotes(std::span<const std::string> paths, const Inputs& inputs) {
+  std::vector<std::string> notes;
+  for (const auto& [key, column] : LostColumns(paths, inputs)) {
+    notes.push_back(fmt::format(
+        "The records lack the column `{}`, which is only in the name of a partition such as {}/",
+        key, *column.names.begin()));
+  }
+  return notes;
+}
+
+}  // namespace eshuf
