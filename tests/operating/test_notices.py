@@ -158,6 +158,18 @@ def test_a_node_in_maintenance_stops_without_a_drain(start):
     assert any(nodes.folder.glob("n1/worker-0/blobs/*/block-*"))
 
 
+def test_so_do_all_nodes_that_are_in_maintenance_and_signalled_together(make_nodes):
+    nodes = make_nodes(named=3)
+    for index in range(4):
+        flags = f"--machine=m{index}", "--drain-on-term=100"
+        nodes.launch(index, "--listen", nodes.host(index), *flags)
+    nodes.await_workers(4)
+    nodes.run("dataset", "add", "data", "-", input=b"".join(RECORDS))
+    nodes.run("maintain", *(one["name"] for one in nodes.json("workers")["workers"]), "--for=1h")
+    nodes.stop()
+    assert [index for index in range(4) if "drain_given_up" in log_of(nodes, index)] == []
+
+
 def test_a_node_that_holds_nothing_needs_no_coordinator_to_stop(make_nodes):
     nodes = make_nodes(named=1)
     launch(nodes, 1)
