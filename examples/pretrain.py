@@ -79,9 +79,10 @@ def pretrain(args: argparse.Namespace) -> None:
     carry, first_step = (saved["carry"], saved["first_step"]) if resumes else (next_carry, step)
     sequences = epoch.sequences(LENGTH, carry)
     loader = EpochLoader(EpochDataset(sequences, GLOBAL_BATCH_SIZE, tail="drop"))
-    loader.set_epoch(0)  # So that a finished run resumes at its end.
+    bookmark = eshuf.Bookmark(saved_epoch=epoch.number)  # Each job is one pass.
     if resumes:
-        loader.load_state_dict(saved["data"])
+        bookmark.load_state_dict(saved["data"])
+    is_finished = bookmark.epoch > epoch.number
     replicated, first = DistributedDataParallel(model), dist.get_rank() == 0
     if first:
         print(f"{dist.get_world_size()} ranks start after step {step}", flush=True)
@@ -89,13 +90,13 @@ def pretrain(args: argparse.Namespace) -> None:
 
     def checkpoint() -> int:
         stop = sequences.stop_at((step - first_step) * GLOBAL_BATCH_SIZE)
-        place = {"job": args.job, "data": loader.state_dict(), "step": step, "checksum": checksum}
+        place = {"job": args.job, "data": bookmark.state_dict(), "step": step, "checksum": checksum}
         place |= {"first_step": first_step, "carry": carry, "next_carry": stop.carry}
         weights = {"model": model.state_dict(), "optimizer": optimizer.state_dict()}
         save(place | weights, args.checkpoint)
         return stop.position
 
-    for batch in loader:
+    for batch in () if is_finished else bookmark.follow(loader):
         optimizer.zero_grad()
         torch.autograd.backward(losses_of(replicated, batch).mean())
         optimizer.step()

@@ -45,21 +45,20 @@ def train(args: argparse.Namespace) -> None:
     torch.manual_seed(0)
     model = torch.nn.Embedding(256, 256)
     optimizer = torch.optim.Adam(model.parameters(), lr=0.05)
-    saved: dict[str, Any] = {"epoch": 0, "step": 0}
+    bookmark, step = eshuf.Bookmark(), 0
     if args.checkpoint.exists():
         saved = torch.load(args.checkpoint)
         model.load_state_dict(saved["model"])
         optimizer.load_state_dict(saved["optimizer"])
+        bookmark.load_state_dict(saved["data"])
+        step = saved["step"]
     replicated = DistributedDataParallel(model)
-    step = saved["step"]
     print(f"rank {dist.get_rank()} starts after step {step}", flush=True)
 
-    for epoch in eshuf.Client().epochs(args.dataset, range(saved["epoch"], args.epochs), seed=42):
+    for epoch in eshuf.Client().epochs(args.dataset, range(bookmark.epoch, args.epochs), seed=42):
         dataset = EpochDataset(epoch, GLOBAL_BATCH_SIZE, tail="pad")
         loader = EpochLoader(dataset, to_tokens, num_workers=args.loader_workers)
-        if "data" in saved and epoch.number == saved["epoch"]:
-            loader.load_state_dict(saved["data"])
-        for tokens in loader:
+        for tokens in bookmark.follow(loader):
             optimizer.zero_grad()
             loss = torch.nn.functional.cross_entropy(replicated(tokens[:-1]), tokens[1:])
             torch.autograd.backward(loss)
@@ -68,7 +67,7 @@ def train(args: argparse.Namespace) -> None:
             if step == args.kill_at_step:
                 os.kill(os.getpid(), signal.SIGKILL)
             if step % CHECKPOINT_STEPS == 0 and dist.get_rank() == 0:
-                place = {"epoch": epoch.number, "step": step, "data": loader.state_dict()}
+                place = {"step": step, "data": bookmark.state_dict()}
                 weights = {"model": model.state_dict(), "optimizer": optimizer.state_dict()}
                 save(place | weights, args.checkpoint)
                 print(f"epoch {epoch.number}, step {step}: loss {loss:.4f}", flush=True)

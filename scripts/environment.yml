@@ -24,5 +24,6 @@ dependencies:
   - scipy=1.17.1
   - setuptools
   - torchdata=0.11.0
+  - transformers=5.17.0
   - webdataset=1.0.2
   - zstandard=0.25.0

@@ -17,6 +17,7 @@ _VALUES_WHEN_ALONE = {
     "PMIX_RANK": 0,
     "MV2_COMM_WORLD_SIZE": 1,
     "HOROVOD_SIZE": 1,
+    "TPU_WORKER_ID": 0,
 }
 
 
@@ -49,6 +50,13 @@ def lacks_store() -> bool:
 def members_of(group: object) -> list[int]:
     """Their ranks among all."""
     return list(sys.modules["torch.distributed"].get_process_group_ranks(group))
+
+
+def jax_processes() -> int:
+    """It does not import JAX. `process_count` starts JAX's backends, after which the program could
+    no longer initialize jax.distributed, so it is asked only after that."""
+    jax = sys.modules.get("jax")
+    return int(jax.process_count()) if jax and jax.distributed.is_initialized() else 1
 
 
 def place_in_environment() -> Rank:

@@ -216,15 +216,16 @@ def test_python_gives_batches_as_arrow_from_any_position(loaded, size, ranks, ta
 
 def test_a_loader_resumes_on_a_folder_from_the_state_of_a_cluster(loaded):
     pytest.importorskip("torch")
-    from eshuf.torch import EpochDataset, EpochLoader
+    from eshuf.torch import Bookmark, EpochDataset, EpochLoader
 
     first, second = (
         EpochLoader(EpochDataset(epoch, 1000, tail="drop"), num_workers=workers)
         for epoch, workers in zip(loaded.epochs, (2, 1), strict=True)
     )
-    batches = list(itertools.islice(first, 4))
-    second.load_state_dict(first.state_dict())
-    assert pa.concat_tables([*batches, *second]) == loaded.table
+    saved, resumed = Bookmark(), Bookmark()
+    batches = list(itertools.islice(saved.follow(first), 4))
+    resumed.load_state_dict(saved.state_dict())
+    assert pa.concat_tables([*batches, *resumed.follow(second)]) == loaded.table
 
 
 def test_python_reads_sparks_far_times_rightly(eshuf, tmp_path):

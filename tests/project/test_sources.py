@@ -1,5 +1,7 @@
 """What no compiler checks in the sources."""
 
+import ast
+import graphlib
 import re
 from collections import defaultdict
 
@@ -16,6 +18,24 @@ def test_no_two_headers_define_classes_of_one_name():
             headers[name].append(header.name)
     assert headers["Error"] == ["error.h"]
     assert {name: places for name, places in headers.items() if len(places) > 1} == {}
+
+
+def test_the_python_package_has_no_circle_of_imports():
+    """Imports within functions and for type checkers count too."""
+    files = (ROOT / "python").rglob("*.py")
+    trees = {".".join(f.relative_to(ROOT / "python").with_suffix("").parts): f for f in files}
+    imports = {
+        module: {
+            name
+            for node in ast.walk(ast.parse(file.read_text()))
+            if isinstance(node, ast.ImportFrom)
+            for name in (node.module, *(f"{node.module}.{each.name}" for each in node.names))
+            if name in trees
+        }
+        for module, file in trees.items()
+    }
+    order = [*graphlib.TopologicalSorter(imports).static_order()]
+    assert order.index("eshuf.errors") < order.index("eshuf.torch")
 
 
 def test_no_test_file_imports_another():

@@ -127,9 +127,9 @@ def test_loader_workers_take_turns_and_their_loader_resumes(cluster, corpus):
 
     sequences = on_cluster(cluster, corpus.job).sequences(4096)
     loader = EpochLoader(EpochDataset(sequences, 60, tail="drop", rank=1, ranks=3), num_workers=2)
-    loader.load_state_dict(loader.state_dict() | {"consumed": 7})
+    (bookmark := eshuf.Bookmark()).load_state_dict(loader.batches.state(7))
     firsts = range(7, len(sequences) - 59, 60)
-    for first, batch in zip(firsts, loader, strict=True):
+    for first, batch in zip(firsts, bookmark.follow(loader), strict=True):
         corpus.assert_batch(batch, range(first + 20, first + 40), 4096)
 
 

@@ -2,7 +2,7 @@
 
 import contextlib
 
-from training import COUNT, EPOCHS, StatefulDataLoader, devices, lightning, numbers, ranks, torch
+from training import COUNT, EPOCHS, StatefulDataLoader, devices, lightning, ranks, torch
 
 from eshuf.lightning import EpochCallback
 
@@ -37,7 +37,7 @@ def fail(*_):
     raise InterruptedError
 
 
-def fit(folder, make, faults=(), then=bool, callback=True, **options):
+def fit(folder, make, faults=(), then=bool, callback=True, saved_records=None, **options):
     """Goes on from the folder's checkpoint, and replaces it however the run ends."""
     model, path = Counter(make, dict(faults)), folder / "last.ckpt"
     trainer = lightning.Trainer(
@@ -46,7 +46,7 @@ def fit(folder, make, faults=(), then=bool, callback=True, **options):
         enable_progress_bar=False,
         callbacks=[
             lightning.pytorch.callbacks.OnExceptionCheckpoint(folder, "last"),
-            *[EpochCallback()] * callback,
+            *[EpochCallback(saved_records=saved_records)] * callback,
         ],
         max_epochs=EPOCHS,
         reload_dataloaders_every_n_epochs=1,
@@ -59,8 +59,9 @@ def fit(folder, make, faults=(), then=bool, callback=True, **options):
     return {*model.counts.round().flatten().tolist()}
 
 
-def stateful_of(loader, kind=StatefulDataLoader, **options):
-    return kind(loader.dataset, batch_size=None, collate_fn=numbers, **options)
+def stateful_of(count, size=BATCH, **options):
+    """A loader of other data."""
+    return StatefulDataLoader(range(count), size, **options)
 
 
 def bare_trainer(**options):

@@ -1,4 +1,4 @@
-"""Small programs that train under Lightning and Accelerate, and note the batches that they get."""
+"""Small programs that train under Lightning, and note the batches that they get."""
 
 import importlib
 import json
@@ -9,12 +9,11 @@ import warnings
 from pathlib import Path
 
 import torch
-from torch.utils.data import DataLoader
 from training import lightning, numbers
 
 import eshuf
 from eshuf.lightning import EpochCallback
-from eshuf.torch import Bookmark, EpochDataset, EpochLoader
+from eshuf.torch import EpochDataset, EpochLoader
 
 SIZE = 10
 
@@ -63,30 +62,8 @@ def fit(folders, log, checkpoints, save, resume=None, loader=None, **options):
     trainer.fit(Model(), *[made] * (len(folders) == 1), ckpt_path=resume)
 
 
-def accelerate(folder, log, checkpoint, plain=False):
-    """Trains for two loops. Saves after three batches, or resumes if it has saved before."""
-    from accelerate import Accelerator
-
-    dataset = dataset_of(folder)
-    accelerator = Accelerator(cpu=True)
-    accelerator.register_for_checkpointing(bookmark := Bookmark())
-    if plain:
-        loader = accelerator.prepare(DataLoader(dataset, None, collate_fn=numbers))
-    else:
-        loader = bookmark.follow(EpochLoader(dataset, numbers))
-    if resumed := Path(checkpoint).exists():
-        accelerator.load_state(checkpoint)
-    accelerator.wait_for_everyone()
-    for loop in range(2):
-        for count, batch in enumerate(loader):
-            note(log, accelerator.process_index, batch)
-            if (loop, count) == (0, 2) and not resumed:
-                accelerator.save_state(checkpoint)
-    accelerator.end_training()
-
-
 def as_a_rank(module, function, folders, to, **arguments):
-    """See `training.on_two_ranks`."""
+    """See `training.on_ranks`."""
     check = getattr(importlib.import_module(module), function)
     logging.disable(logging.WARNING)
     warnings.simplefilter("ignore")

@@ -9,7 +9,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import torch.distributed as dist
-from torch.utils.data import ChainDataset, DataLoader, IterableDataset
 
 import eshuf
 from eshuf.torch import EpochDataset, EpochLoader
@@ -18,35 +17,23 @@ from eshuf.train import agreement
 READERS = {
     "EpochLoader": EpochLoader,
     "Batches": lambda dataset: dataset.batches.read(),
-    "no workers": lambda dataset: DataLoader(dataset, None),
-    "forked workers": lambda dataset: DataLoader(dataset, None, num_workers=1),
-    "wrapped": lambda dataset: DataLoader(ChainDataset([dataset]), None, num_workers=2),
-    "hidden": lambda dataset: DataLoader(Hiding(lambda: dataset), None, num_workers=1),
-    "spawned workers": lambda dataset: DataLoader(
-        dataset, None, num_workers=1, multiprocessing_context="spawn"
-    ),
+    "forked workers": lambda dataset: EpochLoader(dataset, num_workers=1),
+    "follow": lambda dataset: eshuf.Bookmark().follow(EpochLoader(dataset)),
 }
-
-
-class Wrapper(ChainDataset):
-    def __init__(self, dataset):
-        super().__init__([dataset])
-        self.state_dict, self.load_state_dict = dataset.state_dict, dataset.load_state_dict
-
-
-class Hiding(IterableDataset):
-    def __init__(self, find):
-        self.find = find
-
-    def __iter__(self):
-        return iter(self.find())
 
 
 def dataset_of(folder, size=10, tail="short", **options):
     return EpochDataset(eshuf.open_folder(folder), size, tail=tail, **options)
 
 
-def read(dataset, reader="EpochLoader"):
+def resumed(dataset, consumed):
+    (bookmark := eshuf.Bookmark()).load_state_dict(dataset.batches.state(consumed))
+    return bookmark.follow(EpochLoader(dataset))
+
+
+def read(dataset, reader="EpochLoader", consumed=0):
+    if consumed:
+        return [int(record) for batch in resumed(dataset, consumed) for record in batch]
     return [int(record) for batch in READERS[reader](dataset) for record in batch]
 
 
@@ -94,11 +81,8 @@ def alone_first(join, rank, look, own, shared):
 def own_options(join, rank, folder, options, reader):
     def train():
         own = dict(options[rank])
-        consumed = own.pop("consumed", None)
-        dataset = dataset_of(folder, **own)
-        if consumed is not None:
-            dataset.load_state_dict(dataset.batches.state(consumed))
-        return read(dataset, reader)
+        consumed = own.pop("consumed", 0)
+        return read(dataset_of(folder, **own), reader, consumed)
 
     join()
     return in_turn(train)
@@ -107,26 +91,12 @@ def own_options(join, rank, folder, options, reader):
 def after_a_loop(join, rank, folders, consumed, reader):
     """All read the first folder and any after the third, and then each its own."""
 
-    def train():
-        if consumed[rank]:
-            second.load_state_dict(second.batches.state(consumed[rank]))
-        return read(second, reader)
-
     join()
     read(first := dataset_of(folders[0]), reader)
     for short in folders[3:]:
         read(dataset_of(short), reader)
     second = first if folders[1 + rank] == folders[0] else dataset_of(folders[1 + rank])
-    return in_turn(train)
-
-
-def own_stateful_states(join, rank, folder, steps):
-    from torchdata.stateful_dataloader import StatefulDataLoader
-
-    join()
-    first, second = (StatefulDataLoader(dataset_of(folder), None, num_workers=2) for _ in range(2))
-    second.load_state_dict([first.state_dict() for _ in first][steps[rank]])
-    return in_turn(lambda: len(next(iter(second))))
+    return in_turn(lambda: read(second, reader, consumed[rank]))
 
 
 def unequal_and_sound(join, rank, folders, reader):
@@ -153,17 +123,6 @@ def unequal_and_sound(join, rank, folders, reader):
     return [*map(int, seen)]
 
 
-def one_stateful_state(join, rank, folder, step=8, wrapped=False):
-    from torchdata.stateful_dataloader import StatefulDataLoader
-
-    datasets = (Wrapper(dataset_of(folder)) if wrapped else dataset_of(folder) for _ in range(2))
-    first, second = (StatefulDataLoader(each, None, num_workers=1) for each in datasets)
-    if rank == 0:
-        second.load_state_dict([first.state_dict() for _ in first][step])
-    join()
-    return in_turn(lambda: len([*second]))
-
-
 def in_threads(join, rank, folders):
     join()
     with ThreadPoolExecutor(1) as pool:
@@ -180,12 +139,6 @@ def in_racing_threads(join, rank, folders):
         dist.barrier()
         second = pool.submit(read, dataset_of(folders[1 - rank]), "Batches")
         return first.result() + second.result()
-
-
-def chained(join, rank, folders):
-    join()
-    loader = DataLoader(ChainDataset([*map(dataset_of, folders[rank])]), None, num_workers=1)
-    return in_turn(lambda: [int(record) for batch in loader for record in batch])
 
 
 def parts_of(join, rank, loops):

@@ -1,4 +1,4 @@
-"""Under Lightning and Accelerate, each loop trains every record once, also after a resume."""
+"""With Lightning's own checkpoints and launchers, each loop trains every record once."""
 
 import itertools
 import json
@@ -6,7 +6,7 @@ import json
 import pytest
 from plain_epochs import plain_batches
 
-from training import COUNT, TWO_RANKS, launch  # isort: skip
+from training import COUNT, launch  # isort: skip
 import frameworks
 
 import reference
@@ -71,21 +71,3 @@ def test_lightning_on_two_devices_trains_each_record_once(folders, tmp_path, str
     )
     assert code == 0, errors
     assert noted(tmp_path / "log") == batches_of(0, 0)[4:]
-
-
-def accelerate(**arguments):
-    return launch("accelerate", TWO_RANKS, **arguments)
-
-
-def test_accelerate_neither_shards_again_nor_loses_the_state(folders, tmp_path):
-    for log, done in (tmp_path / "whole", 0), (tmp_path / "resumed", 3):
-        code, errors = accelerate(folder=folders[0], log=log, checkpoint=tmp_path / "saved")
-        assert code == 0, errors
-        assert noted(log) == batches_of(0, 0)[done:]
-
-
-def test_a_loader_that_accelerate_would_shard_again_is_refused(folders, tmp_path):
-    places = {"folder": folders[0], "log": tmp_path / "log", "checkpoint": tmp_path / "saved"}
-    code, errors = accelerate(plain=True, **places)
-    assert code > 0
-    assert "use an EpochLoader" in errors

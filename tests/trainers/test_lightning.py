@@ -3,7 +3,7 @@
 import random
 
 import pytest
-from training import COUNT, EPOCHS, SIZE, Model, fit, on_two_ranks, order, torch
+from training import COUNT, EPOCHS, SIZE, Model, fit, on_ranks, order, torch
 
 from eshuf.lightning import EpochCallback
 
@@ -107,4 +107,4 @@ def resume_as_a_rank(epochs, to):
 
 
 def test_two_ranks_of_lightning_resume_from_any_place(folders, tmp_path):
-    on_two_ranks(resume_as_a_rank, folders, tmp_path)
+    on_ranks(2, resume_as_a_rank, folders, tmp_path)

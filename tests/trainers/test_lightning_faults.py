@@ -1,7 +1,5 @@
 """Under Lightning, a resume is right after errors, in an accumulation and beside other uses."""
 
-import contextlib
-import itertools
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
@@ -15,12 +13,13 @@ from training import (
     lightning,
     loader_of,
     numbers,
-    on_two_ranks,
+    on_ranks,
     torch,
 )
 
 import eshuf
 from eshuf.lightning import EpochCallback
+from eshuf.torch import EpochLoader
 from harness import reserved_port
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -59,9 +58,10 @@ def test_lightning_keeps_its_place_through_an_outage_at_a_resume(tmp_path, make,
 
 
 def test_lightning_keeps_its_place_if_the_saved_datasets_cannot_be_had(tmp_path, make, monkeypatch):
+    monkeypatch.setattr(eshuf.Epoch, "match", {"request": "any"})
     fit(tmp_path, make, {(1, 2): stop})
     with monkeypatch.context() as broken:
-        broken.setattr(eshuf.Epoch, "take_match_of", fail)
+        broken.setattr(eshuf.Epoch, "take_match", fail)
         fit(tmp_path, make)
     assert fit(tmp_path, make) == {1}
 
@@ -91,6 +91,30 @@ def test_a_trainer_without_the_callback_is_refused_and_loses_nothing(tmp_path, m
     with pytest.raises(RuntimeError, match=r"add eshuf\.lightning\.EpochCallback"):
         fit(tmp_path, make, callback=False)
     assert fit(tmp_path, make) == {1}
+
+
+def test_a_trainer_without_the_callback_is_refused_before_its_first_batch(make):
+    trainer = lightning.Trainer(**devices(), barebones=True, max_epochs=1)
+    with pytest.raises(RuntimeError, match="EpochCallback"):
+        trainer.fit(Counter(make, {(0, 0): fail}))
+
+
+def test_a_failed_fit_stands_in_for_no_callback_and_spoils_no_resume(tmp_path, make):
+    class Failing(lightning.Callback):
+        on_exception = fail  # It keeps Lightning from telling later callbacks of an error.
+
+    fit(tmp_path, make, {(1, 2): stop}, accumulate_grad_batches=2)
+    (failed := bare_trainer(max_epochs=1)).callbacks.insert(0, Failing())
+    with pytest.raises(InterruptedError):
+        failed.fit(Counter(make, {(0, 1): fail}))
+    resumed = bare_trainer(
+        max_epochs=EPOCHS, reload_dataloaders_every_n_epochs=1, accumulate_grad_batches=2
+    )
+    resumed.callbacks = failed.callbacks[1:]
+    resumed.fit(model := Counter(make, {}), ckpt_path=tmp_path / "last.ckpt")
+    assert {*model.counts.flatten().tolist()} == {1}
+    with pytest.raises(RuntimeError, match="EpochCallback"):
+        fit(tmp_path, make, callback=False)
 
 
 def test_a_loader_that_only_validates_needs_no_callback(tmp_path, make, monkeypatch):
@@ -156,19 +180,12 @@ def test_no_checkpoint_is_saved_within_an_optimizers_step(tmp_path, make, monkey
 
 @pytest.mark.parametrize("faults", [{(1, 2): stop}, {(1, 3): fail}], ids=["stop", "error"])
 def test_lightning_does_not_guess_the_place_in_a_checkpoint_without_a_state(tmp_path, make, faults):
-    def told(number):
-        loader = make(number)
-        if number == 1:
-            digest = loader.dataset.batches.epoch.digest
-            loader.load_state_dict({"manifest": digest, "consumed": 3 * BATCH})
-        return loader
-
     fit(tmp_path, make, faults)
     forget_the_place(tmp_path)
     for _ in range(2):
         with pytest.raises(RuntimeError, match="does not have a state for each EpochLoader"):
             fit(tmp_path, make)
-    assert fit(tmp_path, told) == {1}
+    assert fit(tmp_path, make, saved_records=3 * BATCH) == {1}
 
 
 @pytest.mark.parametrize("finder", ["LearningRateFinder", "BatchSizeFinder"])
@@ -210,8 +227,12 @@ def test_lightning_needs_no_state_between_epochs(tmp_path, make):
 
 
 def test_lightning_does_not_resume_a_loader_that_it_read_ahead(tmp_path, make):
+    class Stream(torch.utils.data.IterableDataset):
+        def __iter__(self):
+            return iter(range(5))
+
     def both(number):
-        return {"other": itertools.islice(range(5), 5), "own": make(number)}
+        return {"other": StatefulDataLoader(Stream()), "own": make(number)}
 
     fit(tmp_path, both, {(0, 1): stop})
     with pytest.raises(RuntimeError, match="without a length"):
@@ -309,19 +330,18 @@ def test_lightning_refuses_another_batch_size_for_one_of_two_loaders(tmp_path, m
 
 
 def test_lightning_refuses_another_batch_size_for_a_stateful_loader(tmp_path, epochs):
-    def stateful(size, number):
-        dataset = loader_of(epochs[number], size).dataset
-        return StatefulDataLoader(dataset, batch_size=None, collate_fn=numbers)
+    def both(size, number):
+        return {"other": stateful_of(COUNT, size), "own": loader_of(epochs[number], BATCH)}
 
-    fit(tmp_path, partial(stateful, BATCH), {(0, 2): stop})
+    fit(tmp_path, partial(both, BATCH), {(0, 2): stop})
     with pytest.raises(RuntimeError, match="keep their batch sizes"):
-        fit(tmp_path, partial(stateful, 25))
-    assert fit(tmp_path, partial(stateful, BATCH)) == {1}
+        fit(tmp_path, partial(both, 25))
+    assert fit(tmp_path, partial(both, BATCH)) == {1}
 
 
 def test_a_checkpoint_of_0_4_0_with_a_stateful_loader_ahead_is_refused(tmp_path, make):
     def stateful(number):
-        return StatefulDataLoader(make(number).dataset, batch_size=None, collate_fn=numbers)
+        return {"other": stateful_of(COUNT), "own": make(number)}
 
     fit(tmp_path, stateful, {(0, 2): stop}, accumulate_grad_batches=2)
     saved = torch.load(tmp_path / "last.ckpt")
@@ -332,7 +352,7 @@ def test_a_checkpoint_of_0_4_0_with_a_stateful_loader_ahead_is_refused(tmp_path,
             fit(tmp_path, stateful, accumulate_grad_batches=2)
 
 
-@pytest.mark.parametrize("kind", ["generator", "chain", "thread"])
+@pytest.mark.parametrize("kind", ["generator", "chain", "thread", "stateful", "subclass", "follow"])
 def test_lightning_refuses_a_hidden_loader_before_its_first_batch(tmp_path, make, kind):
     class ByThread:
         def __init__(self, number):
@@ -349,43 +369,30 @@ def test_lightning_refuses_a_hidden_loader_before_its_first_batch(tmp_path, make
         chained = torch.utils.data.ChainDataset([make(number).dataset])
         return torch.utils.data.DataLoader(chained, None, collate_fn=numbers)
 
-    hidden = {"generator": generator, "chain": chain, "thread": ByThread}[kind]
-    with pytest.raises(RuntimeError, match="could not be resumed"):
-        fit(tmp_path, hidden, {(0, 0): fail})
-
-
-def test_lightning_refuses_a_stateful_loader_that_is_read_ahead(tmp_path, make):
-    class Ahead(StatefulDataLoader):
+    class Subclass(EpochLoader):
         def __iter__(self):
-            return (batch for batch, _ in itertools.pairwise(super().__iter__()))
+            yield from super().__iter__()
 
-    def both(number):
-        return {"other": itertools.islice(range(5), 5), "own": stateful_of(make(number))}
-
-    with pytest.raises(RuntimeError, match="could not be resumed"):
-        fit(tmp_path / "ahead", lambda number: stateful_of(make(number), Ahead), {(0, 0): fail})
-    fit(tmp_path, both, {(0, 1): stop})
-    with pytest.raises(RuntimeError, match="without a length"):
-        fit(tmp_path, both)
+    hidden = {
+        "generator": generator,
+        "chain": chain,
+        "thread": ByThread,
+        "stateful": lambda number: StatefulDataLoader(make(number).dataset, None),
+        "subclass": lambda number: Subclass(make(number).dataset),
+        "follow": lambda number: eshuf.Bookmark().follow(make(number)),
+    }[kind]
+    with pytest.raises(RuntimeError, match=r"could not be resumed|only an EpochLoader"):
+        fit(tmp_path, hidden, {(0, 0): fail})
 
 
 def test_lightning_resumes_beside_a_stateful_loader_that_has_finished(tmp_path, make, epochs):
     def both(number):
-        other = stateful_of(loader_of(epochs[0], 50), num_workers=1)
+        other = stateful_of(COUNT, 50, num_workers=1)
         loaders = {"other": other, "own": make(number)}
         return lightning.pytorch.utilities.CombinedLoader(loaders, "max_size")
 
     fit(tmp_path, both, {(2, 3): stop})
     assert fit(tmp_path, both) == {1}
-
-
-@pytest.mark.parametrize("second", [0, 1], ids=["the same data", "other data"])
-def test_a_second_fit_of_a_stateful_loader_skips_nothing_of_its_data(make, second):
-    trainer = bare_trainer(max_steps=2, max_epochs=EPOCHS)
-    trainer.fit(model := Counter(lambda _: stateful_of(make(0)), {}))
-    with contextlib.nullcontext() if second else pytest.raises(RuntimeError, match="ckpt_path"):
-        second_fit(trainer, lambda _: stateful_of(make(second)))
-    assert model.counts.sum(dim=1).tolist() == [2 * BATCH, second * COUNT, second * COUNT]
 
 
 def test_reloads_keep_their_turn_in_the_resume_of_a_second_fit(tmp_path, make):
@@ -404,23 +411,6 @@ def test_lightning_predicts_on_each_record_once(epochs, monkeypatch):
     trainer = lightning.Trainer(**devices(), barebones=True)
     predicted = trainer.predict(Counter(None, {}), loader_of(epochs[0]))
     assert [*map(list, predicted)] == [*map(list, loader_of(epochs[0]))]
-
-
-def test_lightning_predicts_from_a_datasets_state_and_refuses_a_loaders(epochs, monkeypatch):
-    def predict(owner):
-        def resumed(_):
-            loader = loader_of(epochs[0], 10)
-            owner(loader).load_state_dict(loader.dataset.batches.state(30))
-            return loader
-
-        monkeypatch.setattr(Counter, "predict_dataloader", resumed)
-        return lightning.Trainer(**devices(), barebones=True).predict(Counter(None, {}))
-
-    monkeypatch.setattr(Counter, "predict_step", lambda _, batch: batch)
-    predicted = predict(lambda loader: loader.dataset)
-    assert [*map(list, predicted)] == [*map(list, loader_of(epochs[0], 10))][3:]
-    with pytest.raises(RuntimeError, match="load it into the dataset"):
-        predict(lambda loader: loader)
 
 
 def test_a_callback_brings_no_place_from_an_earlier_trainer(tmp_path, make):
@@ -469,4 +459,4 @@ def accumulate_as_a_rank(epochs, to):
 
 
 def test_two_ranks_train_again_on_what_they_had_only_accumulated(folders, tmp_path):
-    on_two_ranks(accumulate_as_a_rank, folders, tmp_path)
+    on_ranks(2, accumulate_as_a_rank, folders, tmp_path)

@@ -28,14 +28,11 @@ from eshuf import (
     QuotaError,
     RefusedError,
     UnavailableError,
-    api,
-    connections,
-    folder_epoch,
     open_folder,
-    stores,
-    stretches,
 )
+from eshuf.net import api, connections
 from eshuf.read import cluster_epoch as cluster_reader
+from eshuf.read import folder_epoch, stores, stretches
 from harness import PATIENCE_S, ROOT, Team, new_name, wait_until, write_records
 
 

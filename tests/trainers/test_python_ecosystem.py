@@ -94,6 +94,17 @@ def test_hugging_face_datasets_reads_signed_addresses(cluster, name, tmp_path, m
     monkeypatch.setenv("HF_UPDATE_DOWNLOAD_COUNTS", "0")
     monkeypatch.setenv("HF_HOME", str(tmp_path / "cache"))
     datasets = pytest.importorskip("datasets")
-    urls, values = signed(cluster, name, tmp_path, json_input())
-    read = datasets.load_dataset("json", data_files=urls, split="train", streaming=True)
-    assert list(read) == values
+    values = [{"day": f"2024-01-{day:02}", "text": "a\u2028\r\nb"} for day in range(1, 29)]
+    lines = "".join(json.dumps(each, ensure_ascii=False) + "\n" for each in values).encode()
+    urls, values = signed(cluster, name, tmp_path, ("a.jsonl", lines, values, []))
+    recipe = re.search(
+        r"```python\n(def records.*?)```", (ROOT / "docs/python.md").read_text(), re.DOTALL
+    )
+    names = {
+        "datasets": datasets,
+        "fsspec": pytest.importorskip("fsspec"),
+        "json": json,
+        "urls": urls,
+    }
+    exec(recipe[1], names)
+    assert list(names["dataset"]) == values

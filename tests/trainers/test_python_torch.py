@@ -1,7 +1,9 @@
-"""The PyTorch dataset under each kind of loader, and the training example."""
+"""The loader for PyTorch, and the training example."""
 
 import copy
+import gc
 import itertools
+import multiprocessing
 import os
 import pickle
 import signal
@@ -13,22 +15,20 @@ from plain_epochs import client_of, plain_batches, shuffled_folder
 
 import made_up
 import reference
-from eshuf import Batches, open_folder
+from eshuf import Batches, Bookmark, UnavailableError, open_folder
+from eshuf.read.folder_epoch import FolderEpoch
 from harness import PATIENCE_S, ROOT, reserved_port, write_records
 
-pytest.importorskip("torchdata")
+torch = pytest.importorskip("torch")
 
-from torch.multiprocessing import start_processes
-from torch.utils.data import DataLoader
-from torchdata.stateful_dataloader import StatefulDataLoader
-
-from eshuf.torch import EpochDataset, EpochLoader
+from eshuf.torch import EpochDataset, EpochLoader  # noqa: E402
 
 pytestmark = pytest.mark.filterwarnings("ignore:This DataLoader will create", "ignore:'set_vital'")
 
 RECORDS = made_up.typical(103)
 ORDER = reference.shuffle(RECORDS, 7)
 SIZE = 12
+EXPECTED = plain_batches(ORDER, SIZE, "drop")
 
 
 @pytest.fixture(scope="module")
@@ -36,16 +36,13 @@ def epoch(eshuf, tmp_path_factory):
     return open_folder(shuffled_folder(eshuf, tmp_path_factory.mktemp("epoch"), RECORDS))
 
 
-def stateful(dataset, **options):
-    return StatefulDataLoader(dataset, batch_size=None, **options)
+def loader_of(epoch, *collate, **options):
+    return EpochLoader(EpochDataset(epoch, SIZE, tail="drop"), *collate, **options)
 
 
-def loaders(kind, epoch, ranks, tail="pad", state=None, **options):
-    datasets = [EpochDataset(epoch, SIZE, tail=tail, rank=r, ranks=ranks) for r in range(ranks)]
-    made = [kind(dataset, **options) for dataset in datasets]
-    for loader in made if state else []:
-        loader.load_state_dict(state)
-    return made
+def resumed(loader, consumed):
+    (bookmark := Bookmark()).load_state_dict(loader.batches.state(consumed))
+    return bookmark.follow(loader)
 
 
 def steps(ranks):
@@ -55,87 +52,11 @@ def steps(ranks):
 @pytest.mark.parametrize("tail", ["drop", "pad", "short"])
 @pytest.mark.parametrize(("ranks", "workers"), [(1, 0), (5, 2), (1, 11)])
 def test_ranks_get_equally_many_batches_for_any_loader_workers(epoch, ranks, workers, tail):
-    made = loaders(DataLoader, epoch, ranks, tail, batch_size=None, num_workers=workers)
+    datasets = [EpochDataset(epoch, SIZE, tail=tail, rank=r, ranks=ranks) for r in range(ranks)]
+    made = [EpochLoader(dataset, num_workers=workers) for dataset in datasets]
     expected = plain_batches(ORDER, SIZE, tail)
     assert list(steps(made)) == expected
     assert {len(loader) for loader in made} == {len(expected)}
-
-
-@pytest.mark.parametrize(
-    ("done", "numbered"), [*itertools.product([0, 4, 8], [False, True]), (9, True)]
-)
-def test_a_state_resumes_on_other_numbers_of_ranks_and_workers(epoch, done, numbered):
-    before = loaders(EpochLoader, epoch, 2, num_workers=2)
-    for loader in before * numbered:
-        loader.set_epoch(0)
-    got = list(itertools.islice(steps(before), done))
-    state = before[0].state_dict()
-    assert state == before[1].state_dict()
-    assert state.items() >= {("manifest", epoch.digest), ("consumed", min(done * SIZE, len(ORDER)))}
-    after = loaders(EpochLoader, epoch, 3, state=state, num_workers=1)
-    for loader in after * numbered:
-        loader.set_epoch(0)
-    got += steps(after)
-    assert got == plain_batches(ORDER, SIZE, "pad")
-
-
-@pytest.mark.parametrize("tail", ["drop", "pad"])
-@pytest.mark.parametrize(("workers", "persistent"), [(0, False), (3, False), (2, True)])
-@pytest.mark.usefixtures("failed_loaders")
-def test_stateful_data_loader_resumes_anywhere_even_after_the_end(epoch, workers, persistent, tail):
-    options = {"num_workers": workers, "persistent_workers": persistent}
-    expected = plain_batches(ORDER, SIZE, tail)
-    [loader] = loaders(stateful, epoch, 1, tail, **options)
-    states = [loader.state_dict(), *(loader.state_dict() for _ in loader)]
-    after_the_loop = loader.state_dict()
-    for done in (0, 4, len(expected) - 1, len(expected)):
-        assert (
-            list(steps(loaders(stateful, epoch, 2, tail, states[done], **options)))
-            == expected[done:]
-        )
-    [resumed] = loaders(stateful, epoch, 1, tail, after_the_loop, **options)
-    if workers:
-        with pytest.raises(ValueError, match="would repeat the epoch"):
-            list(resumed)
-    else:
-        with pytest.raises(RuntimeError, match="from after a loop's end"):
-            list(resumed)
-
-
-def test_stateful_data_loader_resumes_twice(epoch):
-    got, state = [], None
-    for count in (2, 2, None):
-        [loader] = loaders(stateful, epoch, 1, state=state, num_workers=3)
-        got += itertools.islice(loader, count)
-        state = loader.state_dict()
-    assert got == plain_batches(ORDER, SIZE, "pad")
-
-
-@pytest.mark.parametrize(
-    ("kind", "workers", "persistent"),
-    [
-        ("DataLoader", 0, False),
-        *(
-            (kind, *workers)
-            for kind in ("EpochLoader", "StatefulDataLoader")
-            for workers in [(0, False), (3, False), (2, True)]
-        ),
-    ],
-)
-def test_a_state_shortens_one_loop_and_not_the_length(epoch, kind, workers, persistent):
-    options = {"num_workers": workers, "persistent_workers": persistent}
-    expected = plain_batches(ORDER, SIZE, "pad")
-    make = stateful if kind == "StatefulDataLoader" else EpochLoader
-    [first] = loaders(make, epoch, 1, **options)
-    states = [first.state_dict() for _ in first]
-    for done in (4, len(expected)):
-        if kind == "DataLoader":
-            [loader] = loaders(DataLoader, epoch, 1, batch_size=None, **options)
-            loader.dataset.load_state_dict(states[done - 1])
-        else:
-            [loader] = loaders(make, epoch, 1, state=states[done - 1], **options)
-        assert len(loader) == len(expected)
-        assert [list(loader) for _ in range(3)] == [expected[done:], expected, expected], done
 
 
 @pytest.mark.parametrize(
@@ -152,25 +73,104 @@ def test_one_process_of_several_that_has_no_rank_is_refused(epoch, monkeypatch, 
     assert list(loader) == [batch[SIZE // 2 :] for batch in plain_batches(ORDER, SIZE, "drop")]
 
 
-@pytest.mark.usefixtures("failed_loaders")
-def test_states_that_would_resume_wrongly_are_refused(epoch):
-    [loader] = loaders(stateful, epoch, 1, num_workers=2)
-    next(iter(loader))
-    with pytest.raises(RuntimeError, match="only their loader knows"):
-        loader.dataset.state_dict()
-    other = stateful(EpochDataset(epoch, SIZE + 1, tail="pad"), num_workers=2)
-    other.load_state_dict(loader.state_dict())
-    with pytest.raises(ValueError, match="global batch size"):
-        list(other)
-
-
 def test_spawned_workers_read_from_a_cluster(cluster, name, tmp_path):
     cluster.run("dataset", "add", name, write_records(tmp_path / "in.txt", RECORDS))
     epoch = client_of(cluster).submit(name, seed=7).wait()
-    state = {"manifest": epoch.digest, "consumed": 5}
-    options = {"num_workers": 1, "multiprocessing_context": "spawn"}
-    made = loaders(EpochLoader, epoch, 1, state=state, **options)
-    assert list(steps(made)) == plain_batches(ORDER, SIZE, "pad", 5)
+    loader = loader_of(epoch, num_workers=1, multiprocessing_context="spawn")
+    assert list(resumed(loader, 5)) == plain_batches(ORDER, SIZE, "drop", 5)
+
+
+@pytest.mark.parametrize("workers", [0, 2])
+@pytest.mark.parametrize("follows", [False, True])
+@pytest.mark.usefixtures("failed_loaders")
+def test_a_failed_read_is_tried_again_and_never_ends_a_loop(epoch, monkeypatch, workers, follows):
+    def fail(*_):
+        raise UnavailableError("for now")
+
+    loader = loader_of(epoch, num_workers=workers)
+    loop = iter(Bookmark().follow(loader) if follows else loader)
+    with monkeypatch.context() as broken:
+        broken.setattr(FolderEpoch, "read", fail)
+        for _ in range(2):
+            with pytest.raises(UnavailableError):
+                next(loop)
+    assert list(loop) == EXPECTED
+
+
+@pytest.mark.parametrize("follows", [False, True])
+def test_a_loop_goes_on_after_an_error_in_collate(epoch, follows):
+    loader = loader_of(epoch, lambda batch: batch if batch != EXPECTED[0] else 1 / 0)
+    loop = iter(Bookmark().follow(loader) if follows else loader)
+    with pytest.raises(ZeroDivisionError):
+        next(loop)
+    assert list(loop) == EXPECTED[1:]
+
+
+def test_a_stop_iteration_in_collate_does_not_end_a_loop(epoch):
+    with pytest.raises(RuntimeError, match="StopIteration"):
+        list(loader_of(epoch, lambda _: next(iter([]))))
+
+
+@pytest.mark.parametrize("workers", [0, 1])
+def test_a_resume_leaves_the_random_numbers_alone(epoch, workers):
+    loader = loader_of(epoch, num_workers=workers)
+    trace = [(torch.rand(1), torch.get_rng_state()) for _ in loader]
+    torch.set_rng_state(trace[2][1])
+    assert [torch.rand(1) for _ in resumed(loader, 3 * SIZE)] == [step[0] for step in trace[3:]]
+
+
+def test_workers_of_the_next_epoch_draw_other_numbers_than_those_of_a_resumed_loop(epochs):
+    def draws(epoch, consumed):
+        return {*resumed(loader_of(epoch, lambda _: torch.rand(1).item(), num_workers=1), consumed)}
+
+    torch.manual_seed(0)
+    assert not draws(epochs[0], SIZE) & draws(epochs[1], 0)
+
+
+def test_persistent_workers_end_with_their_loader(epoch, request):
+    gc.disable()
+    request.addfinalizer(gc.enable)
+    loader = loader_of(epoch, lambda _: os.getpid(), num_workers=2, persistent_workers=True)
+    workers = {*loader, *Bookmark().follow(loader)}
+    assert len(workers) == 2
+    del loader
+    assert not workers & {child.pid for child in multiprocessing.active_children()}
+
+
+def test_persistent_workers_follow_a_new_rank(epoch, monkeypatch):
+    loader = loader_of(epoch, num_workers=1, persistent_workers=True)
+    next(iter(loader))
+    monkeypatch.setenv("RANK", "1")
+    monkeypatch.setenv("WORLD_SIZE", "2")
+    assert list(loader) == [batch[SIZE // 2 :] for batch in EXPECTED]
+
+
+@pytest.mark.parametrize("copied", [copy.deepcopy, lambda x: pickle.loads(pickle.dumps(x))])
+def test_a_loader_can_be_copied_within_a_loop(epoch, copied):
+    next(_loop := iter(loader := loader_of(epoch)))
+    assert list(copied(loader)) == EXPECTED
+
+
+def test_batches_out_of_order_are_refused(epoch):
+    with pytest.raises(ValueError, match="in_order=False"):
+        loader_of(epoch, num_workers=2, in_order=False)
+
+
+def test_a_dataset_whose_iter_would_be_bypassed_is_refused(epoch):
+    class Filtered(EpochDataset):
+        def __iter__(self):
+            return iter(())
+
+    with pytest.raises(TypeError, match=r"Filtered\.__iter__"):
+        EpochLoader(Filtered(epoch, SIZE, tail="short"))
+
+
+def check_epoch_of_worker(_):
+    assert len(torch.utils.data.get_worker_info().dataset.batches.epoch) == len(ORDER)
+
+
+def test_a_loader_worker_finds_its_epoch(epoch):
+    assert list(loader_of(epoch, num_workers=1, worker_init_fn=check_epoch_of_worker)) == EXPECTED
 
 
 def train(cluster, *arguments):
@@ -234,35 +234,3 @@ def test_ranks_agree_on_a_pattern_that_comes_to_match_more_between_them(cluster,
     environment = cluster.environment | {"PYTHONPATH": str(ROOT / "python")}
     ranks = [subprocess.Popen([*command, r], env=environment, stdout=subprocess.PIPE) for r in "01"]
     assert [rank.communicate(timeout=PATIENCE_S)[0] for rank in ranks] == [b"206 103\n"] * 2
-
-
-@pytest.mark.parametrize("copied", [copy.deepcopy, lambda x: pickle.loads(pickle.dumps(x))])
-@pytest.mark.usefixtures("failed_loaders")
-def test_a_copied_dataset_knows_that_loader_workers_read_it(epoch, copied):
-    dataset = copied(EpochDataset(epoch, SIZE, tail="short"))
-    assert [*itertools.chain(*DataLoader(dataset, batch_size=None, num_workers=2))] == ORDER
-    with pytest.raises(RuntimeError, match="only their loader knows"):
-        dataset.state_dict()
-
-
-def resume_as_rank(rank, dataset, state, workers, folder):
-    os.environ.update(RANK=str(rank), WORLD_SIZE="2")
-    loader = EpochLoader(dataset, num_workers=1) if workers else DataLoader(dataset, None)
-    if state:
-        next(iter(loader))
-        dataset.load_state_dict(state)
-    (folder / str(rank)).write_text(str([sum(1 for _ in loader) for _ in range(2)]))
-
-
-@pytest.mark.parametrize("loaded_by", ["rank", "launcher"])
-@pytest.mark.parametrize("workers", [False, True])
-def test_ranks_that_got_one_dataset_from_their_launcher_each_resume(
-    epoch, tmp_path, loaded_by, workers
-):
-    dataset = EpochDataset(epoch, SIZE, tail="drop")
-    state = {"manifest": epoch.digest, "consumed": 5 * SIZE}
-    if loaded_by == "launcher":
-        dataset.load_state_dict(state)
-    arguments = dataset, state if loaded_by == "rank" else None, workers, tmp_path
-    start_processes(resume_as_rank, arguments, nprocs=2, start_method="fork")
-    assert [(tmp_path / rank).read_text() for rank in "01"] == ["[3, 8]"] * 2

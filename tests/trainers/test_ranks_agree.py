@@ -87,9 +87,7 @@ def test_a_rank_that_goes_on_to_another_epoch_is_refused(store, kinds):
     assert "would lose and repeat records" in run(store, "own_folders", folders=own)[1]
 
 
-@pytest.mark.parametrize(
-    "reader", ["EpochLoader", "Batches", "forked workers", "spawned workers", "wrapped"]
-)
+@pytest.mark.parametrize("reader", ["EpochLoader", "Batches", "forked workers", "follow"])
 def test_datasets_from_before_the_group_are_compared_when_they_are_read(store, kinds, reader):
     own = [kinds["first"], kinds["next"]]
     _, second = run(store, "made_before_the_group", folders=own, reader=reader)
@@ -100,9 +98,9 @@ def test_datasets_from_before_the_group_are_compared_when_they_are_read(store, k
     ("options", "reader", "cause"),
     [
         ([{"consumed": 30}, {}], "EpochLoader", "after 30 records, and rank 1 begins after 0"),
-        ([{}, {"consumed": 100}], "no workers", "after 0 records, and rank 1 begins after 100"),
+        ([{}, {"consumed": 100}], "follow", "after 0 records, and rank 1 begins after 100"),
         ([{}, {"size": 12}], "EpochLoader", "in batches of 12"),
-        ([{}, {"size": 12}], "wrapped", "in batches of 12"),
+        ([{"consumed": 90}, {}], "follow", "after 90 records, and rank 1 begins after 0"),
         ([{}, {"tail": "drop"}], "EpochLoader", "tail='drop'"),
         ([{"rank": 0, "ranks": 2}] * 2, "forked workers", "rank 1 reads the slices of rank 0"),
     ],
@@ -124,7 +122,7 @@ def test_hosts_whose_copies_at_one_path_differ_in_size_are_refused(store, kinds,
     assert "(30 records)" in run(store, "own_host", hosts=tmp_path, reader=reader)[1]
 
 
-@pytest.mark.parametrize("reader", ["EpochLoader", "forked workers", "wrapped"])
+@pytest.mark.parametrize("reader", ["EpochLoader", "forked workers"])
 def test_ranks_with_different_copies_at_different_paths_are_refused(store, kinds, reader):
     own = [kinds["first"], kinds["validation"]]
     assert "(30 records)" in run(store, "made_before_the_group", folders=own, reader=reader)[1]
@@ -145,46 +143,16 @@ def test_ranks_compare_every_loop(store, kinds, second, consumed, reader, cause)
     )
 
 
-def test_the_workers_of_stateful_loaders_compare_their_starts(store, kinds):
-    pytest.importorskip("torchdata")
-    first, second = run(store, "own_stateful_states", folder=kinds["first"], steps=[4, 5])
-    assert (first, "would lose and repeat records" in second) == (5, True)
-
-
-@pytest.mark.parametrize("reader", ["EpochLoader", "forked workers", "wrapped"])
+@pytest.mark.parametrize("reader", ["EpochLoader", "forked workers"])
 def test_a_look_or_a_second_try_on_one_rank_is_no_difference(store, kinds, reader):
     own = [kinds["first"], kinds["next"]]
     assert together(run(store, "unequal_and_sound", folders=own, reader=reader)) == sorted(ALL * 5)
 
 
-def test_a_stateful_loader_that_resumes_on_one_rank_only_is_refused(store, kinds):
-    pytest.importorskip("torchdata")
-    assert "rank 1 begins after 0" in run(store, "one_stateful_state", folder=kinds["first"])[1]
-
-
-@pytest.mark.parametrize("wrapped", [False, True])
-def test_a_rank_that_lacks_the_state_of_a_short_epoch_is_refused(store, kinds, wrapped):
-    pytest.importorskip("torchdata")
-    read = run(store, "one_stateful_state", folder=kinds["validation"], step=0, wrapped=wrapped)
-    assert "rank 1 begins after 0" in read[1]
-
-
-@pytest.mark.parametrize("reader", ["forked workers", "wrapped"])
-def test_a_rank_whose_plain_workers_read_a_short_epoch_again_is_refused(store, kinds, reader):
+def test_a_rank_that_reads_a_short_epoch_again_is_refused(store, kinds):
     own = [kinds["validation"], kinds["first"], kinds["validation"]]
-    read = run(store, "after_a_loop", folders=own, consumed=[0, 0], reader=reader)
+    read = run(store, "after_a_loop", folders=own, consumed=[0, 0], reader="follow")
     assert "would lose and repeat records" in read[1]
-
-
-def test_a_wrapper_that_hides_its_dataset_is_refused_on_several_ranks(store, kinds):
-    arguments = {"folders": [kinds["first"]] * 2, "reader": "hidden"}
-    with started(store, "made_before_the_group", **arguments) as ranks:
-        assert "an attribute of its wrapper" in ranks[0].communicate(timeout=PATIENCE_S)[1]
-
-
-def test_a_wrapper_may_read_two_datasets_in_different_turns(store, kinds):
-    both = [kinds["first"], kinds["validation"]]
-    assert together(run(store, "chained", folders=[both, both[::-1]])) == sorted(ALL + ALL[:30])
 
 
 def test_threads_that_read_copies_of_different_sizes_are_refused(store, kinds):
@@ -220,13 +188,6 @@ def test_a_rank_that_alone_repeats_a_short_epoch_is_refused(store, kinds):
     first, following = (kinds["first"], 3), (kinds["next"], 3)
     second = run(store, "parts_of", loops=[[first, first], [first, following]])[1]
     assert "would lose and repeat records" in second
-
-
-def test_workers_are_checked_under_a_long_tmpdir(store, kinds, tmp_path):
-    (long := tmp_path / ("x" * 100)).mkdir()
-    arguments = {"folders": [kinds["first"], kinds["next"]], "reader": "forked workers"}
-    read = run(store, "made_before_the_group", 2, os.environ | {"TMPDIR": str(long)}, **arguments)
-    assert "rank 1 has epoch 1" in read[1]
 
 
 def test_threads_may_read_two_datasets_in_different_turns(store, kinds):

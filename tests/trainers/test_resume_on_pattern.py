@@ -8,17 +8,13 @@ from training import (
     COUNT,
     EPOCHS,
     SIZE,
-    Accelerate,
-    Fabric,
-    Plain,
-    Stateful,
     fit,
     loader_of,
     numbers,
     order,
-    run,
 )
 
+from eshuf import Bookmark
 from eshuf.torch import EpochDataset, EpochLoader
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -55,32 +51,27 @@ class Run:
         return next(self.epochs)
 
 
-@pytest.mark.parametrize("framework", [Plain, Fabric, Accelerate])
-def test_a_state_brings_its_datasets_back(cluster, name, grow, tmp_path, framework):
-    seen = []
-    for first, stop in itertools.pairwise([None, (0, SIZE), (1, "start"), (1, "after"), None]):
-        run(framework(tmp_path), Run(cluster, name), first, stop, seen)
+@pytest.mark.parametrize("gives_match", [False, True])
+@pytest.mark.parametrize("options", [{}, {"mixture": lambda _: {}}], ids=["plain", "phases"])
+def test_a_bookmark_brings_its_datasets_back(cluster, name, grow, options, gives_match):
+    """It stops within an epoch, after one, and at the last batch of another."""
+    seen, state = [], Bookmark().state_dict()
+    for shards, stop in enumerate([SIZE, "after", 2 * COUNT, None], 2):
+        (bookmark := Bookmark()).load_state_dict(state)
+        match = bookmark.match if gives_match else None
+        epochs = Run(cluster, name, shards=shards, match=match, **options)
+        for number in range(bookmark.epoch, EPOCHS):
+            epoch = epochs[number]
+            assert len(epoch) == COUNT or not gives_match
+            for batch in bookmark.follow(loader_of(epoch)):
+                seen += [(number, x) for x in batch.tolist()]
+                if len(seen) == stop:
+                    break
+            if stop in ("after", len(seen)):
+                break
+        state = bookmark.state_dict()
         grow()
     assert seen == order()
-
-
-def test_a_bookmarks_match_spares_the_cluster_an_epoch_of_the_new_one(
-    cluster, name, grow, tmp_path
-):
-    def epochs_of(framework):
-        numbers, match = range(framework.bookmark.epoch, EPOCHS), framework.bookmark.match
-        return client_of(cluster).epochs(f"{name}-*", numbers, seed=7, match=match)
-
-    first, second = Accelerate(tmp_path), Accelerate(tmp_path)
-    next(iter(first.make(next(epochs_of(first)))))
-    first.save()
-    grow()
-    second.restore()
-    seen = []
-    for epoch in epochs_of(second):
-        assert len(epoch) == COUNT
-        seen += [(epoch.number, x) for batch in second.make(epoch) for x in batch.tolist()]
-    assert seen == order()[SIZE:]
 
 
 def test_lightning_brings_a_states_datasets_back(cluster, name, grow, tmp_path):
@@ -97,50 +88,22 @@ def test_workers_from_before_the_load_do_not_read_the_new_match(cluster, name, g
         dataset = EpochDataset(epoch, SIZE, tail="short")
         return EpochLoader(dataset, numbers, num_workers=1, persistent_workers=True)
 
-    first = make()
-    next(_loop := iter(first))
+    first, second = Bookmark(), Bookmark()
+    next(iter(first.follow(make())))
     grow()
-    second = make()
-    next(iter(second))
+    next(iter(loader := make()))
     second.load_state_dict(first.state_dict())
-    assert [(0, x) for batch in second for x in batch.tolist()] == order()[SIZE:COUNT]
+    assert [(0, x) for each in second.follow(loader) for x in each.tolist()] == order()[SIZE:COUNT]
 
 
 def test_the_state_of_another_request_changes_nothing(cluster, name, grow):
-    state = loader_of(Run(cluster, name, repeat=[2])[0]).state_dict()
+    state = loader_of(Run(cluster, name, repeat=[2])[0]).batches.state(SIZE)
+    (bookmark := Bookmark()).load_state_dict(state)
     grow()
     epochs = Run(cluster, name)
     with pytest.raises(ValueError, match="not of this epoch"):
-        loader_of(epochs[0]).load_state_dict(state)
+        list(bookmark.follow(loader_of(epochs[0])))
     assert len(epochs[1]) == 2 * COUNT
-
-
-def test_other_loaders_need_the_match(cluster, name, grow, tmp_path):
-    seen, first = [], Stateful(tmp_path)
-    run(first, Run(cluster, name), None, (0, SIZE), seen)
-    grow()
-    with pytest.raises(ValueError, match="give `epochs` the `match`"):
-        run(Stateful(tmp_path), Run(cluster, name), (0, SIZE), None, seen)
-    match = first.loader.dataset.batches.epoch.match
-    run(Stateful(tmp_path), Run(cluster, name, match=match), (0, SIZE), None, seen)
-    assert seen == order()
-
-
-def test_a_state_brings_its_datasets_back_in_other_shards(cluster, name, grow, tmp_path):
-    seen = []
-    run(Plain(tmp_path), Run(cluster, name, shards=2), None, (0, SIZE), seen)
-    grow()
-    run(Plain(tmp_path), Run(cluster, name, shards=5), (0, SIZE), None, seen)
-    assert seen == order()
-
-
-@pytest.mark.parametrize("framework", [Plain, Accelerate])
-def test_a_state_brings_back_the_datasets_of_a_mixture(cluster, name, grow, tmp_path, framework):
-    seen = []
-    for first, stop in itertools.pairwise([None, (0, SIZE), (1, "start"), (1, "after"), None]):
-        run(framework(tmp_path), Run(cluster, name, mixture=lambda _: {}), first, stop, seen)
-        grow()
-    assert seen == order()
 
 
 def test_a_resume_with_one_more_takedown_keeps_its_datasets(cluster, name, grow, tmp_path):

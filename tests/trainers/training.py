@@ -14,18 +14,21 @@ from harness import PATIENCE_S, reserved_port
 
 accelerate = pytest.importorskip("accelerate")
 lightning = pytest.importorskip("lightning")
-pytest.importorskip("torchdata")
+StatefulDataLoader = pytest.importorskip("torchdata.stateful_dataloader").StatefulDataLoader
 
 import torch  # noqa: E402
-from torchdata.stateful_dataloader import StatefulDataLoader  # noqa: E402
 
 from eshuf.lightning import EpochCallback  # noqa: E402
-from eshuf.torch import Bookmark, EpochDataset, EpochLoader  # noqa: E402
+from eshuf.torch import EpochDataset, EpochLoader  # noqa: E402
 
 COUNT = 100
 EPOCHS = 3
 SIZE = 34  # Three batches.
-TWO_RANKS = [{"RANK": x, "LOCAL_RANK": x, "WORLD_SIZE": "2", "LOCAL_WORLD_SIZE": "2"} for x in "01"]
+
+
+def environments_of(count):
+    sizes = {"WORLD_SIZE": str(count), "LOCAL_WORLD_SIZE": str(count)}
+    return [sizes | {"RANK": str(rank), "LOCAL_RANK": str(rank)} for rank in range(count)]
 
 
 def numbers(records):
@@ -90,10 +93,11 @@ def launch(program, environments=({},), **arguments):
     return processes[0].returncode, errors
 
 
-def on_two_ranks(check, folders, to, **arguments):
-    """Calls `check(epochs, to, **arguments)` in both processes of a process group."""
+def on_ranks(processes, check, folders, to, **arguments):
+    """Calls `check(epochs, to, **arguments)` in all processes of a process group."""
     names = {"module": check.__module__, "function": check.__name__}
-    code, errors = launch("as_a_rank", TWO_RANKS, folders=folders, to=to, **names, **arguments)
+    each = environments_of(processes)
+    code, errors = launch("as_a_rank", each, folders=folders, to=to, **names, **arguments)
     assert code == 0, errors
 
 
@@ -145,75 +149,3 @@ def fit(epochs, folder, resume=None, size=SIZE, estimates=False, stop_after=None
         **{"max_epochs": EPOCHS, "limit_val_batches": 0} | options,
     ).fit(model, ckpt_path=resume)
     return model
-
-
-class Plain:
-    """The manual's loop. Subclasses say how a loader is made, saved and restored."""
-
-    def __init__(self, folder):
-        self.folder = folder
-
-    def make(self, epoch):
-        self.loader = loader_of(epoch)
-        return self.loader
-
-    def save(self):
-        if ranks() == 1 or torch.distributed.get_rank() == 1:
-            torch.save(self.loader.state_dict(), self.folder / "state")
-
-    def restore(self):
-        self.loader.load_state_dict(torch.load(self.folder / "state"))
-
-
-class Stateful(Plain):
-    def make(self, epoch):
-        dataset = EpochDataset(epoch, SIZE, tail="short")
-        self.loader = StatefulDataLoader(dataset, batch_size=None, collate_fn=numbers)
-        return self.loader
-
-
-class Fabric(Plain):
-    def make(self, epoch):
-        fabric = lightning.Fabric(**devices())
-        fabric.launch()
-        return fabric.setup_dataloaders(super().make(epoch))
-
-
-class Accelerate(Plain):
-    def __init__(self, folder):
-        self.folder, self.accelerator = folder, accelerate.Accelerator(cpu=True)
-        self.bookmark = Bookmark()
-        self.accelerator.register_for_checkpointing(self.bookmark)
-
-    def make(self, epoch):
-        return self.bookmark.follow(super().make(epoch))
-
-    def save(self):
-        self.accelerator.save_state(self.folder)
-
-    def restore(self):
-        self.accelerator.load_state(self.folder)
-
-
-def run(framework, epochs, first, stop, seen):
-    """Goes on from the stop `first`, and saves and ends at the stop `stop`."""
-    of_all_ranks([])
-    for number in range(first[0] if first else 0, EPOCHS):
-        if len(epochs) > 1 or number == (first[0] if first else 0):
-            epoch = epochs[number % len(epochs)]
-            epoch.is_in_series = len(epochs) > 1  # Folders stand in for those of `Client.epochs`.
-            loader = framework.make(epoch)
-        if len(epochs) == 1:
-            framework.loader.set_epoch(number)
-        if first and number == first[0]:
-            framework.restore()
-            of_all_ranks([])
-        if stop == (number, "start"):
-            return framework.save()
-        for batch in loader:
-            seen += [(number, x) for x in of_all_ranks(batch.tolist())]
-            if stop == (number, len(seen) - number * COUNT):
-                return framework.save()
-        if stop == (number, "after"):
-            return framework.save()
-    return None

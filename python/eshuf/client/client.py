@@ -21,7 +21,6 @@ from eshuf.net.api import Api, Patience
 from eshuf.read.cluster_epoch import ClusterEpoch, Reshuffle, Summary
 from eshuf.read.epoch import Epoch, Origin, holds_parquet, holds_tokens
 from eshuf.read.prefetch import start
-from eshuf.train.passes import LACKS_EPOCH, Habits, lacking_epoch
 
 _POLL_SECONDS = 20
 _ANSWER_SECONDS = 5
@@ -222,15 +221,12 @@ class Client:
         fields = as_json({"datasets": datasets, "seed": seed_text(seed), **options})
         upcoming = (whole_number(x, "an epoch's number") for x in in_order(numbers, "numbers"))
         if (number := next(upcoming, None)) is None:
-            if lacking_epoch:
-                raise ValueError(f"there is no epoch to resume in. {LACKS_EPOCH}")
             return
         if mixture is None:
             series = Series(self._post_job, fields, match, number)
         else:
             series = PhasedSeries(self._post_job, fields, match, number, mixture)
         last: Job | None = None
-        habits = Habits()
         while number is not None:
             job, epoch = self._open_in_series(series, number)
             self._remove_all(series.replaced_by(number))  # The next may need their room at once.
@@ -242,12 +238,7 @@ class Client:
                     if not ("keep_last" in options and last and last._is_removed()):
                         series.submit(number)
             last = job
-            epoch.is_in_series, epoch.passes.habits = True, habits
-            try:
-                yield epoch
-            finally:
-                epoch.is_in_series = False
-            epoch.passes.check_nothing_is_owed()
+            yield epoch
 
     def _open_in_series(self, series: Series, number: int) -> tuple[Job, Epoch]:
         """The job may expire at any time, or another run with the same name may push it out."""

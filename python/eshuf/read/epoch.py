@@ -21,8 +21,6 @@ from eshuf.read.records_crc import records_crc
 from eshuf.read.runs import Runs
 from eshuf.read.samples import Batch
 from eshuf.read.sources import Sources, WithSources
-from eshuf.train.passes import Passes
-from eshuf.train.place import Place
 
 if TYPE_CHECKING:
     from eshuf.read.sequences import Sequences
@@ -72,12 +70,10 @@ class Epoch(ABC):
     compression, so all copies of an epoch have the same.
     """
 
-    is_in_series = False  # A loop over `Client.epochs` is at this epoch.
     _origin: Origin | None = None
 
     def __init__(self, manifest: bytes, place: str) -> None:
         self._place = place
-        self.passes = Passes()
         try:
             fields = json.loads(manifest)
             if fields["version"] != 1:
@@ -125,13 +121,12 @@ class Epoch(ABC):
         """The datasets, as `Client.epochs` takes them. None if a resumed run needs none."""
         return self._origin.match if self._origin else None
 
-    def take_match_of(self, place: Place) -> None:
-        """If the place is of this same request, and its patterns then matched other datasets, this
-        becomes the epoch of those, and so do the run's later epochs."""
-        saved, own = place.match, self._origin
-        if own and saved and saved != own.match and are_of_one_run(saved, own.match):
-            kept = {"is_in_series": self.is_in_series, "passes": self.passes}
-            self.__dict__ = own.reopen(saved).__dict__ | kept
+    def take_match(self, saved: Match) -> None:
+        """If a saved match is of this same request, and its patterns then matched other datasets,
+        this becomes the epoch of those, and so do the run's later epochs."""
+        own = self._origin
+        if own and saved != own.match and are_of_one_run(saved, own.match):
+            self.__dict__ = own.reopen(saved).__dict__
 
     def describe(self) -> str:
         return f"epoch {self.number} of the seed {self.seed!r} ({len(self)} records)"
@@ -170,9 +165,10 @@ class Epoch(ABC):
 
     def sequences(self, length: int, carry: Sequence[int] = ()) -> "Sequences":
         """Documents of tokens, packed end to end into sequences of `length` tokens."""
-        from eshuf.read.sequences import Sequences
-
-        return Sequences(self, length, carry)
+        raise ValueError(
+            f"an epoch of the format {self.format} has no documents of tokens. Load the data "
+            "with --format tokens:TYPE:EOS, or from Megatron's files"
+        )
 
     def locate(self, begin: int, end: int) -> list[dict[str, Any]]:
         """Where each record from `begin` up to `end` came from, as `eshuf locate --json` says."""

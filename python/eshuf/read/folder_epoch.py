@@ -1,23 +1,20 @@
 """An epoch in a folder of output, read through its index. See docs/internals/readers.md."""
 
 import bisect
-import os
 import struct
 import time
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from itertools import accumulate, chain, pairwise
-from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
 from eshuf.errors import CorruptError, RefusedError
-from eshuf.read.epoch import Epoch, Shard, holds_parquet, holds_tokens
+from eshuf.read.epoch import Epoch, Shard
 from eshuf.read.prefetch import prefetched
 from eshuf.read.runs import Runs
-from eshuf.read.stores import DiskStore, S3Store, Store, read_across_gaps
+from eshuf.read.stores import Store, read_across_gaps
 
 INDEX = "_index"
 INDEX_HEADER = struct.Struct("<8sIIQQ")
@@ -32,37 +29,6 @@ _SMALL_READS_AHEAD = 2
 _SLOW_DISK_SECONDS = 0.05
 
 T = TypeVar("T")
-
-
-def open_folder(place: str | os.PathLike[str], patience_seconds: float = 600) -> Epoch:
-    """The epoch that `eshuf shuffle`, `get` or `export` wrote to a folder or to `s3://...`.
-
-    A read from S3 that is throttled or broken goes on trying for `patience_seconds`.
-    """
-    place = os.fspath(place)
-    store: Store = DiskStore(Path(place).absolute())
-    if place.startswith("s3://"):
-        bucket, _, prefix = place.removeprefix("s3://").partition("/")
-        store = S3Store(bucket, prefix and prefix.removesuffix("/") + "/", patience_seconds)
-    manifest = _read_manifest(store)
-    if holds_tokens(manifest):
-        from eshuf.read.token_folder import TokenFolderEpoch
-
-        return TokenFolderEpoch(manifest, store, place)
-    if not holds_parquet(manifest):
-        return FolderEpoch(manifest, store, place)
-    from eshuf.read.parquet_folder import ParquetFolderEpoch
-
-    return ParquetFolderEpoch(manifest, store, place)
-
-
-def _read_manifest(store: Store) -> bytes:
-    try:
-        return store.read("_manifest.json")
-    except RefusedError:
-        with suppress(RefusedError):
-            return store.read("manifest.json")  # Its name up to 0.5.0.
-        raise
 
 
 def read_index_header(store: Store, place: str, shards: int) -> tuple[int, int]:

@@ -6,8 +6,6 @@ from typing import Any, Protocol, TypeAlias
 
 from eshuf.match import Match
 from eshuf.read.runs import Runs
-from eshuf.train.passes import Passes
-from eshuf.train.place import Place
 
 # A list of `bytes`, but for Parquet a `pyarrow.Table`, and for sequences a `TokenBatch`.
 Batch: TypeAlias = Any
@@ -26,11 +24,7 @@ class Samples(Protocol):
     def match(self) -> Match | None: ...
     @property
     def is_own_match(self) -> bool: ...
-    @property
-    def is_in_series(self) -> bool: ...
-    @property
-    def passes(self) -> Passes: ...
-    def take_match_of(self, place: Place) -> None: ...
+    def take_match(self, saved: Match) -> None: ...
     def describe(self) -> str: ...
     def __len__(self) -> int: ...
     def read_batches(self, runs: Runs, size: int) -> Iterator[Batch]: ...
@@ -63,16 +57,8 @@ class Derived(Samples):
     def is_own_match(self) -> bool:
         return self._base.is_own_match
 
-    @property
-    def is_in_series(self) -> bool:
-        return self._base.is_in_series
-
-    @property
-    def passes(self) -> Passes:
-        return self._base.passes
-
-    def take_match_of(self, place: Place) -> None:
-        self._base.take_match_of(place)
+    def take_match(self, saved: Match) -> None:
+        self._base.take_match(saved)
 
     def describe(self) -> str:
         return self._base.describe()

@@ -3,18 +3,16 @@
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
-from typing import Any, NamedTuple, TypeAlias
+from typing import Any, NamedTuple, Protocol, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
 from eshuf.errors import RefusedError
-from eshuf.read.epoch import Epoch
 from eshuf.read.lookup import Lookup
 from eshuf.read.runs import Runs
-from eshuf.read.samples import Derived
+from eshuf.read.samples import Derived, Samples
 from eshuf.read.sources import Sources, WithSources
-from eshuf.read.token_epoch import TokenEpoch
 
 _Columns: TypeAlias = Sequence[NDArray[Any]]  # Arrays with an entry for each token.
 _Read: TypeAlias = Callable[[Runs], Iterator[_Columns]]
@@ -26,7 +24,7 @@ class TokenBatch(NamedTuple):
     """Arrays with a row for each sequence. They share no memory."""
 
     inputs: NDArray[np.int64]
-    labels: NDArray[np.int64]  # The token after each input.
+    labels: NDArray[np.int64]  # The token after each input, so no model may shift them again.
     starts: NDArray[np.bool_]  # Whether a document begins with the input.
     numbers: NDArray[np.int64]  # Each sequence's place in the epoch.
 
@@ -50,6 +48,22 @@ class Stop(NamedTuple):
     carry: list[int]  # For `sequences`: the rest of the last of those.
 
 
+class Documents(Samples, Protocol):
+    """`TokenEpoch` describes these members."""
+
+    @property
+    def dtype(self) -> np.dtype[Any]: ...
+    @property
+    def tokens(self) -> int: ...
+    @property
+    def excludes_carry(self) -> bool: ...
+    @property
+    def sources(self) -> Sources: ...
+    def read_tokens(self, runs: Runs) -> Iterator[_Columns]: ...
+    def read_token_numbers(self, runs: Runs) -> Iterator[NDArray[np.uint64]]: ...
+    def _locate(self, query: str) -> list[dict[str, Any]]: ...
+
+
 class Sequences(Derived):
     """Sequence s has the epoch's tokens from `s * length` on. `Batches` takes it for an epoch.
 
@@ -57,12 +71,7 @@ class Sequences(Derived):
     Any `carry` comes before the epoch's own tokens.
     """
 
-    def __init__(self, epoch: Epoch, length: int, carry: Sequence[int] = ()) -> None:
-        if not isinstance(epoch, TokenEpoch):
-            raise ValueError(
-                f"an epoch of the format {epoch.format} has no documents of tokens. Load the data "
-                "with --format tokens:TYPE:EOS, or from Megatron's files"
-            )
+    def __init__(self, epoch: Documents, length: int, carry: Sequence[int] = ()) -> None:
         if length < 1:
             raise ValueError(f"a sequence cannot have {length} tokens")
         super().__init__(epoch)

@@ -3,7 +3,7 @@
 import json
 import math
 from abc import abstractmethod
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import cached_property
 from typing import Any, NamedTuple
 
@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from eshuf.errors import RefusedError
 from eshuf.read.epoch import ONLY_ON_A_CLUSTER, Epoch
 from eshuf.read.runs import Runs
+from eshuf.read.sequences import Sequences
 
 
 class Tokens(NamedTuple):
@@ -50,6 +51,9 @@ class TokenEpoch(Epoch):
 
     def _is_in_long_list(self, source: int, record: int) -> bool:
         return bool(json.loads(self._ask_job(f"/exclusions/{source}/{record}"))["excluded"])
+
+    def sequences(self, length: int, carry: Sequence[int] = ()) -> Sequences:
+        return Sequences(self, length, carry)
 
     @abstractmethod
     def read_tokens(self, runs: Runs) -> Iterator[Tokens]:

@@ -1,8 +1,7 @@
 """One rank's batches of an epoch. They depend on nothing but positions, so any can come first."""
 
 from collections.abc import Iterator, Mapping
-from dataclasses import replace
-from typing import Any, Literal, TypedDict, get_args
+from typing import Any, Literal, Self, TypedDict, get_args
 
 from eshuf.read.never_short import NeverShort
 from eshuf.read.runs import Runs
@@ -10,7 +9,14 @@ from eshuf.read.samples import Batch, Samples
 from eshuf.train.agreement import note_opened
 from eshuf.train.comparison import Comparison
 from eshuf.train.place import Place, State
-from eshuf.world import Rank, lacks_store, members_of, place_in_environment, place_in_process_group
+from eshuf.world import (
+    Rank,
+    jax_processes,
+    lacks_store,
+    members_of,
+    place_in_environment,
+    place_in_process_group,
+)
 
 Tail = Literal["drop", "pad", "short"]
 
@@ -58,16 +64,30 @@ class Batches:
         self.epoch, self.global_batch_size, self.tail = epoch, global_batch_size, tail
         self._given = None if rank is None or ranks is None else Rank(rank, ranks)
         self._inherited: Rank | None = None
+        self._jax_processes = 1
         self._checked(self._given or Rank(0, 1))
         note_opened(epoch.order)  # That may take a request, which `state` must not wait for.
 
     def __getstate__(self) -> dict[str, Any]:
         """A spawned loader worker is in no process group, so it is told its parent's place."""
-        return self.__dict__ | {"_inherited": place_in_process_group() or self._inherited}
+        return self.__dict__ | {
+            "_inherited": place_in_process_group() or self._inherited,
+            "_jax_processes": max(jax_processes(), self._jax_processes),
+        }
+
+    @property
+    def batches(self) -> Self:
+        """As of an `EpochLoader`, so that a `Bookmark` takes either."""
+        return self
 
     def rank(self) -> Rank:
         in_group = place_in_process_group() or self._inherited
         place = self._checked(self._given or in_group or place_in_environment())
+        if not self._given and place.ranks < (count := max(jax_processes(), self._jax_processes)):
+            raise RuntimeError(
+                f"jax.distributed shows that this process is one of {count}, and its rank is not "
+                "known: give rank and ranks, such as jax.process_index() and jax.process_count()"
+            )
         if place.ranks > 1 and not in_group and self.epoch.is_own_match:
             raise ValueError(
                 "a pattern may match other datasets for each rank, and without a process group "
@@ -95,25 +115,25 @@ class Batches:
         full, rest = divmod(max(0, len(self.epoch) - consumed), self.global_batch_size)
         return full + (rest > 0 and self.tail != "drop")
 
-    def named(self, place: Place) -> Place:
-        """The same place in this epoch."""
+    def end_of_batch(self, start: int) -> int:
+        return min(start + self.global_batch_size, len(self.epoch))
+
+    def place(self, consumed: int, number: int) -> Place:
+        """After so many records of this epoch, in the pass with this number."""
         own = self.epoch
-        return replace(
-            place, manifest=own.digest, order=own.order, epoch=own.number, match=own.match
-        )
+        return Place(number, min(consumed, len(own)), own.digest, own.order, own.match)
 
     def state(self, consumed: int) -> State:
-        return self.named(Place(consumed=min(consumed, len(self.epoch)))).saved()
+        return self.place(consumed, self.epoch.number).saved()
 
     def consumed_in(self, state: Mapping[str, Any]) -> int:
-        """Raises ValueError unless the state is of this epoch."""
-        self.check(place := Place.read(state))
-        return place.consumed
+        return self.position_of(Place.read(state))
 
     def has(self, place: Place) -> bool:
         return place.manifest == self.epoch.digest or place.order == self.epoch.order
 
-    def check(self, place: Place) -> None:
+    def position_of(self, place: Place) -> int:
+        """Raises ValueError unless the place is in this epoch."""
         if not self.has(place):
             rematched = self.epoch.match and place.match not in (None, self.epoch.match)
             advice = ". If a pattern has matched anew, give `epochs` the `match`"
@@ -124,14 +144,24 @@ class Batches:
             )
         if not 0 <= place.consumed <= len(self.epoch):
             raise ValueError(f"{place.consumed} is no position in {len(self.epoch)} records")
+        return place.consumed
 
     def read(self, consumed: int = 0, every: int = 1) -> Iterator[Batch]:
         """This rank's slice of the global batch at `consumed`, and of every `every`-th after it."""
         return NeverShort(
-            self.compared(consumed) if every == 1 else self.read_alone(consumed, every)
+            self._compared(consumed) if every == 1 else self.read_alone(consumed, every)
         )
 
-    def compared(self, start: int) -> Iterator[Batch]:
+    def placed(self, start: int) -> Iterator[tuple[int, Batch]]:
+        """For a `Bookmark`: the batches after `start` records, each with the position after it."""
+        return NeverShort(self._placed(start))
+
+    def _placed(self, start: int) -> Iterator[tuple[int, Batch]]:
+        for batch in self._compared(start):
+            start = self.end_of_batch(start)
+            yield start, batch
+
+    def _compared(self, start: int) -> Iterator[Batch]:
         comparison = Comparison(self, start)
         comparison.before_batch(0)
         try:

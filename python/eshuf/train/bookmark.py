@@ -1,243 +1,273 @@
-"""The place of a whole run, as one object for a checkpoint."""
+"""The one thing that knows how far a run is. See docs/internals/trainers.md."""
 
-import contextlib
 import json
-import logging
+import operator
+import os
+import threading
 import weakref
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import replace
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import Any, NamedTuple, Protocol
 
 from eshuf.match import Match
-from eshuf.train.passes import LACKS_EPOCH, lacking_epoch
+from eshuf.train.batches import Batches
+from eshuf.train.old_states import place_in
 from eshuf.train.place import Place
-from eshuf.train.position import Position
 
-if TYPE_CHECKING:
-    from eshuf.torch import EpochLoader
-
-Loader = TypeVar("Loader", bound="EpochLoader")
-
-_NOT_RESUMED = f"no loop has gone on from the loaded state. {LACKS_EPOCH}"
-_CAME_BACK = (
-    "the saved run had come back to epoch {} without a higher number of the pass, so that does not "
-    "say how far it was: begin this resume by hand. From then on, call set_epoch with a rising "
-    "number before each pass, and begin at bookmark.pass_number"
+_USE_STEPS = "read bookmark.steps(loader) instead, and give each step that trains to bookmark.take"
+_LOOP_AGAIN = (
+    "an earlier loop over `follow` was left within this pass, and its batches count as trained "
+    "on. If it was a look, loop over the loader itself for that. If it trained, keep its "
+    f"iterator, or {_USE_STEPS}"
 )
-_LACKS_START = (
-    "the state is from before the first pass over epoch {}, and does not say which number the run "
-    "would have begun with: begin this resume where a new run begins. From then on, take "
-    "max(first, bookmark.epoch) before `follow` in a new run too, or call set_epoch before you save"
+_READ_AHEAD = f"another thread or process reads `follow`, maybe ahead of training: {_USE_STEPS}"
+_IGNORED = (
+    "this loader begins at the epoch's first record and moves no bookmark: train on what "
+    "bookmark.follow(loader) returns"
 )
-_COUNTS_PASSES = (
-    "if this run counts folders, begin with epoch {}: bookmark.epoch is {} for a run that counts "
-    "its passes"
-)
-_OTHER_EPOCH = (
-    "the Bookmark has loaded a state that is not of this loader's epoch: begin at bookmark.epoch, "
-    "have it follow that epoch's loader, and give set_epoch the same numbers in every run"
-)
-_KEY_LENGTH = 16  # Of an order's hash.
-_ANY = "any"  # The key for the epochs that 0.4.0 did not list.
 
 
-def _key(place: Place) -> str:
-    return str(place.order)[:_KEY_LENGTH]
+class Loader(Protocol):
+    """`Batches`, or an `EpochLoader`."""
+
+    @property
+    def batches(self) -> Batches: ...
+
+    def placed(self, start: int) -> Iterator[tuple[int, Any]]:
+        """The batches after `start` records, each with the position after it."""
 
 
-def _progress(position: Position) -> object:
-    return position.loops, position.place().consumed
+class Ticket:
+    """The places around a batch. It is no dataclass or tuple, so frameworks leave it alone."""
+
+    def __init__(self, before: Place, after: Place) -> None:
+        self.before, self.after = before, after
+
+
+class Step(NamedTuple):
+    """A batch that counts as trained on once `Bookmark.take` is given it."""
+
+    batch: Any
+    ticket: Ticket
 
 
 class Bookmark:
-    """Follows the loader that trains, from epoch to epoch. It exists before any loader does, so a
-    framework can restore it first: give it to Accelerate's `register_for_checkpointing`."""
+    """The place of a whole run, which fits any number of ranks and any batch size.
 
-    def __init__(self) -> None:
-        self._loader: EpochLoader | None = None
-        self._saved: dict[str, Any] | None = None  # Loaded, and no loop has gone on from it yet.
-        self._is_in_series = False  # The loader's epoch was, when it was followed.
-        # Outside a series, the first and last pass over each epoch that the run has left, if they
-        # have numbers.
-        self._made: dict[str, list[int]] = {}
-        self._has_fallen = False  # A pass had a lower number than an earlier one.
-        self._needs_number = False  # The loader's epoch has had numbered passes.
-        self._loops = 0  # Those of the loader when it was given that.
-        self._has_trained = False  # A loop had begun before that, and since any load.
-        self._was_asked = False  # For `epoch`, before it had a loader.
-        self._left = weakref.WeakKeyDictionary[Position, object]()  # Where earlier loaders were.
+    It exists before any loader does, so a framework can restore it first. `saved_epoch` and
+    `saved_records` are for a checkpoint of an earlier release whose load asks for them.
+    """
+
+    def __init__(self, *, saved_epoch: int | None = None, saved_records: int | None = None) -> None:
+        self._told = saved_epoch, saved_records
+        self._go_to(Place())
+
+    def _go_to(self, place: Place) -> None:
+        self._place = place
+        self._loaded_match = place.match  # Until the run takes a batch.
+        self._spent: Place | None = None  # A place that a loop has found no batch after.
+        self._followed: int | None = None  # The pass in which `follow` has last given a batch.
+        self._reader: int | None = None  # The thread to which it gave that.
 
     @property
     def epoch(self) -> int:
-        """The number of the epoch to begin with. Outside `Client.epochs` a run may count its
-        passes instead, so it is the pass's number if that is lower. Passes that the run has made
-        are then empty, so nothing is lost or repeated whichever it counts."""
-        state, place = self._state(), self._place()
-        if self._waiting() and self._has_come_back(place):
-            raise RuntimeError(_CAME_BACK.format(place.epoch))
-        if self._waiting() and state.get("lacks_start"):
-            raise RuntimeError(_LACKS_START.format(place.epoch))
-        self._was_asked |= self._loader is None
-        if state.get("pass") and self not in lacking_epoch:  # Only 0.4.0 had that key.
-            lacking_epoch.add(self)
-            self._report = weakref.finalize(self, logging.getLogger("eshuf").error, _NOT_RESUMED)
-        return int(state["epoch"])
-
-    def _end_doubt(self) -> None:
-        if self in lacking_epoch:
-            lacking_epoch.remove(self)
-            self._report.detach()
-
-    def _has_come_back(self, place: Place) -> bool:
-        """To an epoch, and the number of its pass does not show that."""
-        made, own = self._made.get(_key(place)), place.pass_number
-        return made is not None and (self._has_fallen or own is None or own in made)
-
-    def _last_pass(self) -> int | None:
-        """Over the epochs that the run has left."""
-        return max((each[-1] for each in self._made.values() if each), default=None)
-
-    def _note_fall(self, position: Position, before: int | None) -> None:
-        own = position.first_followed
-        self._has_fallen |= own is not None and before is not None and own < before
-
-    @property
-    def pass_number(self) -> int:
-        """The number that the loader's `set_epoch` was last given, or 0."""
-        return self._place().pass_number or 0
+        """The number of the pass to go on with, which by default is that of its epoch."""
+        return self._place.number or 0
 
     @property
     def match(self) -> Match | None:
         """What the run's patterns stood for, for `Client.epochs`."""
-        return self._place().match
+        return self._place.match
 
-    def follow(self, loader: Loader) -> Loader:
-        """Makes this the loader that trains, and returns it. It gets a loaded state, which must be
-        of its epoch, unless the run has made numbered passes over that epoch before."""
-        position, last = loader._position, self._loader
-        position.has_bookmark, self._needs_number = True, False
-        if saved := self._waiting():
-            if last is not None:
-                last._position.refusal = None
-                last._position.unload()
-            self._give(saved, loader)
-        elif last is not None and last is not loader:
-            self._note_fall(last._position, self._last_pass())
-            self._needs_number = bool(self._made.get(_key(position.place())))
-            if position.batches.has(place := last._position.place()):
-                self._needs_number = place.pass_number is not None
-                position.go_on_after(last._position)
-            elif last._position.loops and not self._is_in_series:
-                own = place.pass_number
-                self._made[_key(place)] = [] if own is None else [self._first_pass(place), own]
-        self._end_doubt()
-        if last is not None:
-            self._has_trained |= last._position.loops != self._loops
-            self._left[last._position] = _progress(last._position)
-        self._left.pop(position, None)
-        loader.dataset._followed = True
-        self._is_in_series = position.batches.epoch.is_in_series
-        self._loader, self._loops, position.first_followed = loader, position.loops, None
-        return loader
+    def follow(self, loader: Loader, number: int | None = None) -> "Followed":
+        """The rest of the pass. Each batch counts as trained on as soon as it is given out."""
+        followed = Followed(self, loader, number)
+        if self._place.number is None:
+            self._place = Place(followed.number, match=loader.batches.epoch.match)
+        return followed
 
-    def _first_pass(self, place: Place) -> int:
-        """Of all that the run has made over this epoch, to which it may have come back."""
-        if _ANY in self._made:
-            return 0
-        return min([place.first_pass or 0, *self._made.get(_key(place), [])])
+    def steps(self, loader: Loader, number: int | None = None) -> "Steps":
+        """The rest of the pass, for `take`. Reading it moves nothing."""
+        return Steps(self, loader, number)
+
+    def take(self, step: Step) -> Any:  # noqa: ANN401
+        """Counts the batch as trained on, and returns it. Raises unless it is the next one."""
+        batch, ticket = step
+        if not isinstance(ticket, Ticket):
+            raise TypeError("`take` needs a step of bookmark.steps(loader), with its ticket")
+        own, its = self._place, ticket.before
+        if own.number is None:
+            own = Place(its.number)
+        elif own is self._spent and its.number != own.number:
+            own = Place(own.number + 1)
+        is_same_data = not own.consumed or its.manifest == own.manifest or its.order == own.order
+        if (its.number, its.consumed) != (own.number, own.consumed) or not is_same_data:
+            raise RuntimeError(
+                f"the run is after {own.consumed} records of pass {own.number}, and this batch "
+                f"comes after {its.consumed} of pass {its.number}"
+                f"{'' if is_same_data else ' over other data'}. Let nothing skip, repeat or "
+                "reorder batches, and begin a new loop after a load. To give up the rest of a "
+                "pass, call bookmark.skip_to"
+            )
+        self._place, self._loaded_match = ticket.after, None
+        return batch
+
+    def skip_to(self, number: int) -> None:
+        """Gives up whatever is left before the pass with this number."""
+        if self._place.number is None or operator.index(number) > self._place.number:
+            self._place = Place(operator.index(number), match=self.match)
 
     def state_dict(self) -> dict[str, str]:
         """One text, since torch.distributed.checkpoint loads only the keys that it expects."""
-        if any(each.open_loops and _progress(each) != then for each, then in self._left.items()):
+        if self._reader not in (None, threading.get_ident()):
+            raise RuntimeError(_READ_AHEAD)
+        return {"bookmark": json.dumps(self._place.saved())}
+
+    def load_state_dict(self, state: Mapping[str, Any]) -> None:
+        """Takes the state of a bookmark, or that of a loader of an earlier release."""
+        own = json.loads(state["bookmark"]) if "bookmark" in state else state
+        self._go_to(place_in(own, *self._told))
+
+    def _start_of(self, number: int, batches: Batches) -> Place:
+        """Where a loop over that pass begins."""
+        own = self._place
+        if own.number is not None and number < own.number:
             raise RuntimeError(
-                "a loop has gone on over a loader that this Bookmark no longer follows: call "
-                "`follow` just before each training loop, and for no other loader"
+                f"pass {number} is over, and the run is at pass {own.number}: begin at "
+                "bookmark.epoch. For several passes over an epoch, give each a higher number, as "
+                "in bookmark.follow(loader, number)"
             )
-        if self._loader is not None:
-            position = self._loader._position
-            if self._needs_number and position.loops == self._loops and not position.pass_is_coming:
-                raise RuntimeError(
-                    "this loader does not have the number of its pass yet, so a resume would "
-                    "repeat the epoch's earlier passes: call set_epoch before you save"
-                )
-            self._loader.state_dict()  # Which refuses loops that a resume could not repeat.
-        return {"bookmark": json.dumps(self._state())}
+        if self._loaded_match:
+            batches.epoch.take_match(self._loaded_match)
+        if number != own.number:
+            return batches.place(0, number)
+        start = batches.place(own.consumed and batches.position_of(own), number)
+        if not batches.count(start.consumed):
+            self._spent = own
+        return start
 
-    def load_state_dict(self, state: Mapping[str, str]) -> None:
-        self._saved = saved = json.loads(state["bookmark"])
-        self._made = dict(saved.get("made", {}))
-        self._has_fallen, self._needs_number = saved.get("has_fallen", False), False
-        self._has_trained = False
-        self._end_doubt()
-        if self._loader is not None:
-            position = self._loader._position
-            position.end_loops()
-            self._loops, position.first_followed = position.loops, None
-            position.refusal = _OTHER_EPOCH
-            with contextlib.suppress(ValueError):
-                self._load(saved, self._loader)
 
-    def _load(self, saved: dict[str, Any], loader: "EpochLoader") -> None:
-        position = loader._position
-        own = position.batches.named(Place())
-        made = self._made.get(_key(own)) or self._made.get(_ANY)
-        if made and not position.batches.has(Place.read(saved)):
-            first, last = made
-            position.load(replace(own, first_pass=first, pass_number=last + 1))
-            position.refusal = _OTHER_EPOCH  # Of any pass but those, which are empty.
-            return
-        # A run that does not number its passes as its epochs may go through earlier ones again.
-        is_apart = saved.get("pass") not in (None, loader.dataset.batches.epoch.number)
+class Steps:
+    """A pass from wherever the bookmark is when a loop asks for its first batch.
+
+    All else is the loader's, and its length is that of a whole pass.
+    """
+
+    def __init__(self, bookmark: Bookmark, loader: Loader, number: int | None) -> None:
+        if not hasattr(loader, "placed"):
+            raise TypeError(
+                f"a bookmark needs an EpochLoader or Batches, not a {type(loader).__name__}"
+            )
+        self._bookmark, self._loader = bookmark, loader
+        self.number = loader.batches.epoch.number if number is None else operator.index(number)
+
+    def __getattr__(self, name: str) -> Any:  # noqa: ANN401
+        if name in ("_loader", "placed") or name.startswith("__"):
+            raise AttributeError(name)
+        return getattr(self._loader, name)
+
+    def __len__(self) -> int:
+        return self._loader.batches.count()
+
+    def __iter__(self) -> Iterator[Any]:
+        return _StepLoop(self._bookmark, self._loader, self.number)
+
+    def state_dict(self) -> dict[str, str]:
+        """The bookmark's, for frameworks that save their loaders."""
+        return self._bookmark.state_dict()
+
+    def load_state_dict(self, state: Mapping[str, Any]) -> None:
+        self._bookmark.load_state_dict(state)
+
+
+class Followed(Steps):
+    def __init__(self, bookmark: Bookmark, loader: Loader, number: int | None) -> None:
+        super().__init__(bookmark, loader, number)
+        self._process = os.getpid()
+        _unused[loader] = weakref.ref(self)
+
+    def __iter__(self) -> Iterator[Any]:
+        if os.getpid() != self._process:
+            raise RuntimeError(_READ_AHEAD)
+        _unused.pop(self._loader, None)
+        return _FollowedLoop(self._bookmark, self._loader, self.number)
+
+
+# What `follow` has returned for each loader, until a loop over that begins.
+_unused = weakref.WeakKeyDictionary[Loader, weakref.ref[Followed]]()
+
+
+def refuse_in_place_of_follow(loader: Loader, batches_given: int) -> None:
+    """For a plain loop. Up to 0.5.0 `follow` returned its loader, which a program could ignore."""
+    if (followed := _unused.get(loader)) and (batches_given or followed() is None):
+        raise RuntimeError(_IGNORED)
+
+
+class _StepLoop(Iterator[Any]):
+    """No generator, since one that has raised would say that its pass is over."""
+
+    def __init__(self, bookmark: Bookmark, loader: Loader, number: int) -> None:
+        self._bookmark, self._loader, self._number = bookmark, loader, number
+        self._source: Iterator[tuple[int, Any]] | None = None
+
+    def __next__(self) -> Any:  # noqa: ANN401
+        step = self._read()
+        after = step.ticket.after
+        if not self._loader.batches.count(after.consumed):
+            step.ticket.after = Place(self._number + 1, match=after.match)
+        return step
+
+    def _begin(self) -> Place:
+        return self._bookmark._start_of(self._number, self._loader.batches)
+
+    def _read(self) -> Step:
+        if self._source is None:
+            self._at = self._begin()
+            self._source = self._loader.placed(self._at.consumed)
+        end, batch = next(self._source)
+        before, self._at = self._at, replace(self._at, consumed=end)
+        return Step(batch, Ticket(before, self._at))
+
+
+class _FollowedLoop(_StepLoop):
+    """Its pass ends when the loop does, so a resume repeats what the program does after a loop
+    only if the checkpoint is from within it."""
+
+    _expected: Place | None = None  # The bookmark's place, unless something else has moved that.
+
+    def _begin(self) -> Place:
+        bookmark, number = self._bookmark, self._number
+        if bookmark._followed == number == bookmark.epoch:
+            raise RuntimeError(_LOOP_AGAIN)
+        start, own = super()._begin(), bookmark._place
+        has_left_off = own.number is None or bookmark._followed is not None
+        if number != own.number and not has_left_off:
+            raise RuntimeError(
+                f"this is pass {number}, and the run is after {own.consumed} records of pass "
+                f"{own.number}: begin at bookmark.epoch, or call bookmark.skip_to({number})"
+            )
+        bookmark.skip_to(number)
+        self._expected = bookmark._place
+        return start
+
+    def __next__(self) -> Any:  # noqa: ANN401
+        bookmark = self._bookmark
+        if self._expected is not None and self._expected is not bookmark._place:
+            raise RuntimeError("a load or another loop has moved the bookmark: begin a new loop")
         try:
-            loader.load_state_dict(saved | {"first_pass": 0} if is_apart else saved)
-        except ValueError as error:
-            if "pass" in saved:
-                error.add_note(LACKS_EPOCH)
-            elif (number := Place.read(saved).epoch) not in (None, saved["epoch"]):
-                error.add_note(_COUNTS_PASSES.format(number, saved["epoch"]))
+            batch = bookmark.take(self._read())
+        except StopIteration:
+            bookmark.skip_to(self._number + 1)
+            self._note_move()
             raise
+        except BaseException:
+            if self._source is not None:  # A new loop may try again, and none may skip the rest.
+                bookmark._followed = None
+            raise
+        self._note_move()
+        return batch
 
-    def _give(self, saved: dict[str, Any], loader: "EpochLoader") -> None:
-        if "manifest" in saved:
-            self._load(saved, loader)
-        else:  # It is from before the first loader.
-            loader._position.refusal = None
-            loader._position.unload()
-            self._saved = None
-
-    def _waiting(self) -> dict[str, Any] | None:
-        if self._saved and self._loader is not None and self._loader._position.loops != self._loops:
-            position = self._loader._position
-            if "manifest" in self._saved:
-                self._note_fall(position, Place.read(self._saved).pass_number)
-            old, own = self._saved.get("pass", 0), position.first_followed
-            if 0 < old <= (own or 0) and not self._is_in_series:
-                self._made[_ANY] = [0, old - 1]
-            self._saved = None
-        return self._saved
-
-    def _state(self) -> dict[str, Any]:
-        if saved := self._waiting():
-            return saved
-        if self._loader is None:
-            return {"epoch": 0}
-        place = self._loader._position.place()
-        number, own = place.epoch or 0, place.pass_number
-        self._note_fall(self._loader._position, self._last_pass())
-        is_unused = own is None and self._loader._position.loops == self._loops
-        count = self._last_pass() if is_unused else own
-        is_unbegun = is_unused and not (self._has_trained or place.consumed)
-        if is_unbegun:
-            count = 0  # Its first pass may yet get any number.
-        if count is not None and not (self._is_in_series or self._has_fallen):
-            number = min(number, count)
-        if own is not None and not self._is_in_series:
-            place = replace(place, first_pass=min(number, self._first_pass(place)))
-        history = {"made": self._made, "has_fallen": self._has_fallen}
-        if is_unbegun and number != (place.epoch or 0) and not self._was_asked:
-            history["lacks_start"] = True  # The run may begin at either, or at any other.
-        return {**place.saved(), "epoch": number, **history}
-
-    def _place(self) -> Place:
-        state = self._state()
-        return Place.read(state) if "manifest" in state else Place()
+    def _note_move(self) -> None:
+        bookmark = self._bookmark
+        bookmark._followed, bookmark._reader = self._number, threading.get_ident()
+        self._expected = bookmark._place

@@ -1,44 +1,40 @@
-"""Lightning's trainers that have an `EpochCallback`, and the loaders whose places it keeps.
-
-Lightning calls no hook for certain when a `fit` fails. So nothing here has to be taken back: it
-holds only while the trainer itself says that it runs.
-"""
+"""What loaders know of `eshuf.lightning`, which they must not import."""
 
 import weakref
-from collections.abc import Sequence
-from dataclasses import dataclass, field
 from typing import Any
 
-from eshuf.train.callers import caller
+from eshuf.match import Match
 
-PACKAGES = "lightning.pytorch", "pytorch_lightning"
+NO_CALLBACK = (
+    "Lightning alone would resume an EpochLoader in the wrong place: add "
+    "eshuf.lightning.EpochCallback() to the Trainer's callbacks"
+)
 
+# What Lightning saves of a loader whose place the callback keeps.
+KEPT = {"kept_by": "eshuf.lightning.EpochCallback"}
 
-@dataclass
-class Fit:
-    """A trainer's latest."""
-
-    states: Sequence[dict[str, Any]] = ()  # Of the loaders in its checkpoint, until it trains.
-    kept: weakref.WeakSet[object] = field(default_factory=weakref.WeakSet)
-    is_torn_down: bool = False  # So if the trainer trains, its callback has been removed.
-
-
-fits = weakref.WeakKeyDictionary[Any, Fit]()
+# The trainers that have an `EpochCallback`, each with the matches of a checkpoint that it is about
+# to go on from.
+fits = weakref.WeakKeyDictionary[Any, list[Match]]()
 
 
-def calling_trainer() -> Any:  # noqa: ANN401
-    return caller("Trainer", *PACKAGES)
+def training_loaders(trainer: Any) -> list[Any]:  # noqa: ANN401
+    combined = trainer.fit_loop._combined_loader
+    return [] if combined is None else list(combined.flattened)
 
 
-def _runs(trainer: Any) -> bool:  # noqa: ANN401
-    return bool(trainer.state.status == "running" and trainer.state.fn == "fit")
+def is_kept(loader: object) -> bool:
+    """A trainer may also save its loaders after its `fit`."""
+    return any(loader is each for trainer in [*fits] for each in training_loaders(trainer))
 
 
-def states_to_resume() -> list[dict[str, Any]]:
-    return [state for trainer, fit in [*fits.items()] if _runs(trainer) for state in fit.states]
+def _running() -> list[Any]:
+    return [trainer for trainer in [*fits] if trainer.state.status == "running"]
 
 
-def is_kept(reader: object) -> bool:
-    """Whether a `fit` trains on this position or loader, or its trainer now saves it."""
-    trainers = (trainer for trainer, fit in [*fits.items()] if reader in fit.kept)
-    return any(_runs(each) or each is calling_trainer() for each in trainers)
+def is_in_fit(loader: object) -> bool:
+    return any(loader is each for trainer in _running() for each in training_loaders(trainer))
+
+
+def matches_to_resume() -> list[Match]:
+    return [match for trainer in _running() for match in fits[trainer]]

@@ -1,24 +1,26 @@
-"""Reads and sets the places of the loaders that a Lightning trainer trains on."""
+"""Reads and sets the places of the loops that a Lightning trainer trains on.
+
+Those are the iterators that Lightning itself has made. No other loop over a loader counts.
+"""
 
 import copy
 import importlib
 import importlib.util
+from collections.abc import Sequence
 from dataclasses import replace
 from fractions import Fraction
 from typing import Any
 
-from torch.utils.data import DataLoader
+from torch.utils.data import DataLoader, IterableDataset
 
-from eshuf.train.epoch_dataset import EpochDataset, holds_dataset, reads_dataset
-from eshuf.train.fits import fits
-from eshuf.train.lightning_checkpoint import (
-    Progress,
-    Saved,
-)
-from eshuf.train.other_loaders import consumed_in
-from eshuf.train.place import Place, places_in
-from eshuf.train.position import Position
-from eshuf.train.under_lightning import NOT_FOLLOWED, keeps_its_own, position_of
+from eshuf.torch import EpochDataset, EpochLoader
+from eshuf.train.batches import Batches
+from eshuf.train.bookmark import Steps
+from eshuf.train.fits import KEPT, training_loaders
+from eshuf.train.lightning_checkpoint import Progress, Saved
+from eshuf.train.loop import Loop
+from eshuf.train.old_states import own_state, states_in
+from eshuf.train.place import Place
 
 # Lightning comes under two names, and each takes only its own callbacks.
 PACKAGES = [
@@ -27,6 +29,11 @@ PACKAGES = [
     if importlib.util.find_spec(name.partition(".")[0])
 ] or [importlib.import_module("lightning.pytorch")]
 
+NOT_FOLLOWED = (
+    "under Lightning, this training loader could not be resumed: return an EpochLoader from "
+    "train_dataloader, without a bookmark, a wrapper or an __iter__ of your own, and change its "
+    "batches in collate_fn or on_before_batch_transfer. A stream of other data needs a state_dict"
+)
 OUT_OF_STEP = (
     "Lightning does not take one batch of each EpochLoader for each of its own, as beside a loader "
     "without a length, so it cannot resume within an epoch: resume from an epoch's end"
@@ -35,34 +42,46 @@ _OTHER_SIZES = (
     "the training loaders would no longer keep in step: to resume within an epoch, keep their "
     "batch sizes, or change all by the same factor if all are EpochLoaders"
 )
+_NO_STATES = (
+    "this checkpoint is from within an epoch, and does not have a state for each EpochLoader. "
+    "Resume from an earlier one, or give the records of this epoch that all ranks had trained on "
+    "as EpochCallback(saved_records=...)"
+)
 
 
-def _loaders(trainer: Any) -> list[object]:
-    return list(PACKAGES[0].utilities.CombinedLoader(trainer.train_dataloader).flattened)
+def _own(trainer: Any) -> list[Batches]:
+    return [x.batches for x in training_loaders(trainer) if isinstance(x, EpochLoader)]
 
 
-def followed(trainer: Any) -> list[Position]:
-    return [*filter(None, map(position_of, _loaders(trainer)))]
+def _loops(trainer: Any) -> list[Loop]:
+    """One for each `EpochLoader`."""
+    iterators = trainer.fit_loop._combined_loader._iterator.iterators
+    both = zip(training_loaders(trainer), iterators, strict=True)
+    return [loop for loader, loop in both if isinstance(loader, EpochLoader)]
 
 
 def follows_all(trainer: Any) -> bool:
-    return all(map(position_of, _loaders(trainer)))
+    return len(_own(trainer)) == len(training_loaders(trainer))
 
 
-def keep(trainer: Any) -> None:
-    fits[trainer].kept.update([*followed(trainer), *_stateful_of_epochs(trainer)])
+def _is_stateful(loader: object) -> bool:
+    """Whether Lightning saves and loads its state."""
+    return hasattr(loader, "state_dict") and hasattr(loader, "load_state_dict")
 
 
-def release(trainer: Any) -> None:
-    for position in followed(trainer):
-        position.held = None
-
-
-def _stateful(trainer: Any) -> list[Any]:
-    """The loaders whose states Lightning saves and loads."""
-    return [
-        x for x in _loaders(trainer) if hasattr(x, "state_dict") and hasattr(x, "load_state_dict")
-    ]
+def check_loaders(trainer: Any) -> None:
+    """Any stream without a state may hide an `EpochLoader`, which a resume would begin again."""
+    for loader in training_loaders(trainer):
+        dataset = getattr(loader, "dataset", None)
+        if isinstance(loader, EpochLoader):
+            is_sound = type(loader).__iter__ is EpochLoader.__iter__
+        elif isinstance(loader, Steps) or isinstance(dataset, EpochDataset):
+            is_sound = False
+        else:
+            is_indexed = isinstance(loader, DataLoader) and not isinstance(dataset, IterableDataset)
+            is_sound = is_indexed or isinstance(loader, Sequence) or _is_stateful(loader)
+        if not is_sound:
+            raise RuntimeError(NOT_FOLLOWED)
 
 
 def _length(loader: Any) -> int | None:
@@ -72,29 +91,24 @@ def _length(loader: Any) -> int | None:
         return None
 
 
-def _state(position: Position, consumed: int) -> Saved:
-    return {**position.batches.state(consumed), "size": position.batches.global_batch_size}
+def _state(batches: Batches, consumed: int) -> Saved:
+    return {**batches.state(consumed), "size": batches.global_batch_size}
 
 
 def begin_epoch(trainer: Any) -> list[Saved]:
     """The states at its beginning."""
-    for loader in _loaders(trainer):
-        is_stateful = isinstance(loader, DataLoader) and keeps_its_own(loader)
-        if not position_of(loader) and not is_stateful and holds_dataset(loader):
-            raise RuntimeError(NOT_FOLLOWED)
-    release(trainer)
-    return [_state(each, each.start()) for each in followed(trainer)]
+    check_loaders(trainer)
+    return [_state(each, 0) for each in _own(trainer)]
 
 
 def after_batch(trainer: Any, before: Progress) -> Progress:
     """A loader that had no batch left has begun again, or gives no more."""
     states, exact = [], before.exact
-    for position, state in zip(followed(trainer), before.states, strict=True):
-        has_ended = position.batches.count(state["consumed"]) == 0
-        after = _state(position, state["size"] + (0 if has_ended else state["consumed"]))
-        is_there = any(loop.consumed == after["consumed"] for loop in [*position.open_loops])
-        states.append(after if is_there else state)
-        exact &= is_there or has_ended
+    for batches, loop, state in zip(_own(trainer), _loops(trainer), before.states, strict=True):
+        has_ended = batches.count(state["consumed"]) == 0
+        end = batches.end_of_batch(0 if has_ended else state["consumed"])
+        states.append(_state(batches, end) if loop.consumed == end else state)
+        exact &= loop.consumed == end or has_ended
     last = bool(trainer.is_last_batch)
     counts = before.epoch, before.batch + 1, before.total + 1
     place = Progress(*counts, states, trainer.global_step, last, exact=exact)
@@ -107,82 +121,67 @@ def _snapshot(loader: Any) -> Saved:
     return state | {"_iterator_finished": False} if "_iterator_finished" in state else state
 
 
-def reads_ahead(trainer: Any) -> bool:
-    """Whether a loader that keeps its own place is past an epoch's first batch."""
-    return any(
-        consumed_in(each.state_dict(), each.dataset.batches)
-        > each.dataset.batches.global_batch_size
-        for each in _stateful_of_epochs(trainer)
-    )
+def with_stateful(trainer: Any, place: Progress) -> Progress:
+    """Lightning would save other stateful loaders later, when they may have given more batches."""
+    loaders = [*filter(_is_stateful, training_loaders(trainer))]
+    if all(isinstance(each, EpochLoader) for each in loaders):
+        return replace(place, stateful=[])
+    return replace(place, stateful=[{"state": _snapshot(x), "length": _length(x)} for x in loaders])
 
 
-def _stateful_of_epochs(trainer: Any) -> list[Any]:
-    own = filter(keeps_its_own, _loaders(trainer))
-    return [each for each in own if isinstance(getattr(each, "dataset", None), EpochDataset)]
+def with_old_states(place: Progress, loop: Saved) -> Progress:
+    """Up to 0.5.0, a `StatefulDataLoader` could read an `EpochDataset`, and had its place."""
+    saved = loop["state_dict"].get("combined_loader", [])
+    if place.stateful is not None:
+        saved = [each["state"] for each in place.stateful]
+    states = [own_state(each) for each in saved if any(states_in(each))]
+    has_more = place.batch and len(states) > len(place.states)
+    return replace(place, states=states) if has_more else place
+
+
+def with_kept_loaders(loop: Saved) -> Saved:
+    """Up to 0.5.0, Lightning also saved a place for each `EpochLoader`, which takes none now."""
+    saved = loop["state_dict"].get("combined_loader", [])
+    states = [KEPT if any(states_in(each)) else each for each in saved]
+    return loop | {"state_dict": {"combined_loader": states}}
 
 
 def places_of(place: Progress) -> list[Place]:
-    return [x for state in [*place.states, *(place.stateful or ())] for x in places_in(state)]
-
-
-def with_stateful(trainer: Any, place: Progress) -> Progress:
-    """Lightning would save such loaders later, when they may have given more batches."""
-    if not any(map(keeps_its_own, _loaders(trainer))):
-        return replace(place, stateful=[])
-    own: dict[object, Saved] = dict(zip(followed(trainer), place.states, strict=True))
-    stateful = [
-        {"state": own.get(position_of(x)) or _snapshot(x), "length": _length(x)}
-        for x in _stateful(trainer)
-    ]
-    return replace(place, stateful=stateful)
+    return [*map(Place.read, place.states)]
 
 
 def has_same_data(trainer: Any, place: Progress) -> bool:
-    own = [*followed(trainer), *(each.dataset for each in _stateful_of_epochs(trainer))]
-    return any(each.batches.has(x) for each in own for x in places_of(place))
+    return any(batches.has(each) for batches in _own(trainer) for each in places_of(place))
 
 
-def _resume_stateful(trainer: Any, place: Progress) -> None:
-    """Lightning has loaded their states."""
-    for loader, saved in zip(_stateful(trainer), place.stateful or (), strict=False):
-        if _length(loader) != saved["length"]:
-            raise RuntimeError(_OTHER_SIZES)
-    is_ahead = trainer.num_training_batches == float("inf")
-    if is_ahead and any(holds_dataset(x) or reads_dataset(x) for x in _loaders(trainer)):
+def enter_epoch(trainer: Any, place: Progress, saved_records: int | None) -> Progress:
+    """Sets the loops to the place, and counts its batches in their present size."""
+    own, limit = _own(trainer), trainer.num_training_batches
+    stateful = filter(_is_stateful, training_loaders(trainer))
+    if any(_length(x) != saved["length"] for x, saved in zip(stateful, place.stateful or ())):  # noqa: B905
+        raise RuntimeError(_OTHER_SIZES)
+    if not own and not place.states:
+        return place
+    loops, states = _loops(trainer), place.states
+    if not place.exact or any(loop.consumed is not None for loop in loops):
         raise RuntimeError(OUT_OF_STEP)
-    for position in (each.dataset._position for each in _stateful_of_epochs(trainer)):
-        if position.unbegun:
-            position.resume_for_trainer(position.start())
-
-
-def enter_epoch(trainer: Any, place: Progress) -> Progress:
-    """Sets the loaders to the place, and counts its batches in their present size."""
-    positions, batches = followed(trainer), trainer.num_training_batches
-    _resume_stateful(trainer, place)
-    if not positions:
-        return replace(place, states=[])
-    if not place.exact:
-        raise RuntimeError(OUT_OF_STEP)
-    states = place.states or [{**each.place().saved()} for each in positions if each.loaded]
-    if len(states) != len(positions):
-        raise RuntimeError(
-            "this checkpoint is from within an epoch, and does not have a state for each "
-            "EpochLoader. Resume from an earlier one, or give this epoch's loader the state "
-            '{"manifest": epoch.digest, "consumed": records trained on}'
-        )
-    starts = {x: x.batches.consumed_in(state) for x, state in zip(positions, states, strict=True)}
-    sizes = [each.batches.global_batch_size for each in positions]
+    if not states and saved_records is not None:
+        states = [_state(each, saved_records) for each in own]
+    if len(states) != len(own):
+        raise RuntimeError(_NO_STATES)
+    starts = [batches.consumed_in(state) for batches, state in zip(own, states, strict=True)]
+    sizes = [each.global_batch_size for each in own]
     factors = {Fraction(x, state.get("size", x)) for x, state in zip(sizes, states, strict=True)}
-    has_others = len(positions) < len(_loaders(trainer))
-    if len(factors | {1} if has_others else factors) > 1:
+    if len(factors if follows_all(trainer) else factors | {1}) > 1:
         raise RuntimeError(_OTHER_SIZES)
     batch = place.batch
-    if not has_others:  # The epoch ends with one of them, or at a limit.
-        leader = max(positions, key=lambda x: (x.batches.count() == batches, x.batches.count()))
-        batch = leader.batches.count() - leader.batches.count(starts[leader])
-    if last := place.last or batch >= batches:
-        batch, starts = batches, {each: len(each.batches.epoch) for each in positions}
-    for position, start in starts.items():
-        position.resume_for_trainer(start)
-    states = [_state(*each) for each in starts.items()]
+    if follows_all(trainer):  # The epoch ends with one of them, or at a limit.
+        both = zip(own, starts, strict=True)
+        leader, start = max(both, key=lambda x: (x[0].count() == limit, x[0].count()))
+        batch = leader.count() - leader.count(start)
+    if last := place.last or batch >= limit:
+        batch, starts = limit, [len(each.epoch) for each in own]
+    for loop, start in zip(loops, starts, strict=True):
+        loop.start = start
+    states = [*map(_state, own, starts)]
     return replace(place, batch=batch, last=last, states=states)

@@ -11,10 +11,8 @@ from torch._utils import ExceptionWrapper
 from torch.utils.data import DataLoader, Dataset, get_worker_info
 
 from eshuf.read.samples import Batch
-from eshuf.train import under_fabric
 from eshuf.train.batches import Batches
 from eshuf.train.comparison import Comparison
-from eshuf.train.position import Position
 from eshuf.train.under_accelerate import LoopEnd
 
 _OPTIONS = (
@@ -118,56 +116,63 @@ class Workers:
 
 
 class Loop(Iterator[Any]):
-    """It begins at its first `next`, since trainers make iterators that they never use."""
+    """It begins at its first `next`, since trainers make iterators that they never use.
 
-    def __init__(self, loader: DataLoader[Any], position: Position, workers: Workers) -> None:
-        self._loader, self._position, self._workers = loader, position, workers
-        self._next: int | None = None
+    `check` is told the loader and the number of batches so far, before each.
+    """
+
+    def __init__(
+        self,
+        loader: DataLoader[Any],
+        batches: Batches,
+        workers: Workers,
+        start: int = 0,
+        check: Callable[[Any, int], None] | None = None,
+    ) -> None:
+        self.loader, self.start = loader, start
+        self.consumed: int | None = None  # The position of the next batch, once the loop has begun.
+        self._batches, self._workers, self._check = batches, workers, check
         self._source: Iterator[Any] | None = None
-        self._start = self._lent = 0
-        self._cursor, self._end, self._ended = position.new_cursor(), LoopEnd(), False
-        self._open = ExitStack()
+        self._lent = self._given = 0
+        self._end, self._open = LoopEnd(), ExitStack()
         weakref.finalize(self, self._open.close)
 
     def __next__(self) -> Any:  # noqa: ANN401
-        position = self._position
-        start = self._next = self._begin() if self._next is None else self._next
-        if self._ended:
-            raise StopIteration
-        position.before_batch(self._cursor)
-        self._comparison.before_batch((start - self._start) // position.batches.global_batch_size)
-        if position.batches.count(start) == 0:
-            self._source, self._ended = None, True
+        batches = self._batches
+        start = self.consumed = self._begin() if self.consumed is None else self.consumed
+        if self._check:
+            self._check(self.loader, self._given)
+        self._comparison.before_batch(self._given)
+        if batches.count(start) == 0:
+            self._source = None
             self._open.close()
             raise StopIteration
         try:
             batch = self._read(start)
-            self._next = start + position.batches.global_batch_size
+            self.consumed, self._given = batches.end_of_batch(start), self._given + 1
             if isinstance(batch, _CollateError):
                 batch.reraise()
         except StopIteration as error:
             raise RuntimeError(f"StopIteration was raised for the batch at {start}") from error
         except Exception:
-            position.after_failure(self._cursor)
             self._comparison.after_failure()
             raise
-        position.pass_batch(self._cursor, start)
-        self._end.note_batch(position.batches, start)
+        self._end.note_batch(batches, start)
         return batch
 
     def _begin(self) -> int:
-        under_fabric.before_loop()
-        self._position.batches.rank()
-        self._start = self._open.enter_context(self._position.in_loop(self._cursor))
+        if get_worker_info():
+            raise RuntimeError("each worker of another loader would repeat this one's batches")
+        self._batches.rank()
         self._open.enter_context(self._end.announced())
-        self._comparison = Comparison(self._position.batches, self._start)
-        return self._start
+        self._comparison = Comparison(self._batches, self.start)
+        return self.start
 
     def _read(self, start: int) -> Any:  # noqa: ANN401
         """After any error, the next call begins anew at the same batch."""
         source, self._source = self._source, None
         if source is None or self._lent != self._workers.lent:
-            source = self._workers.read(self._loader, self._position.batches, start)
+            source = self._workers.read(self.loader, self._batches, start)
             self._lent = self._workers.lent
         try:
             batch = next(source)

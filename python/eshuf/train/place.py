@@ -1,7 +1,7 @@
 """A trainer's place in its data, and how it is saved. See docs/internals/trainers.md."""
 
 import json
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass, fields
 from typing import Any, Self, TypedDict
 
@@ -19,20 +19,13 @@ class State(TypedDict):
 
 @dataclass(frozen=True)
 class Place:
-    """Between two global batches."""
+    """Between two global batches of a pass. A pass is one loop over an epoch."""
 
-    manifest: str = ""
+    number: int | None = None  # Of the pass. A run that has not begun has none.
+    consumed: int = 0  # Records, by all ranks together.
+    manifest: str = ""  # The epoch's digest. Any epoch fits the start of a pass.
     order: str | None = None  # The epoch's, which also fits other numbers of shards.
-    epoch: int | None = None  # Releases up to 0.4.0 did not save it.
     match: Match | None = None
-    pass_number: int | None = None  # From `set_epoch`.
-    first_pass: int | None = None  # The lowest such number in this epoch.
-    changes_loaders: bool = False  # That pass had another loader.
-    consumed: int = 0
-    ended: bool = False  # The loop over this pass was over.
-    reused: bool = False  # A whole pass had come before it, or an earlier epoch had two.
-    looked: bool = False  # A loop had been left after one batch.
-    may_be_look: bool = False  # The place is that of such a loop.
 
     def saved(self) -> State:
         rest = {name: value for name, value in vars(self).items() if name != "consumed"}
@@ -40,24 +33,18 @@ class Place:
 
     @classmethod
     def read(cls, state: Mapping[str, Any]) -> Self:
-        """From the state of any release. Those up to 0.4.0 have a key for each field."""
-        flat = {**state, "pass_number": state.get("pass"), "epoch": None}
-        if str(flat.get("order")).startswith("{"):
-            whole = json.loads(flat.pop("order"))
-            # A partial load of an older checkpoint leaves the fresh state's text in place.
-            flat |= whole if whole["manifest"] == flat.get("manifest") else {}
-        if "consumed" not in flat:
-            raise ValueError(
-                f"this is not the state of an EpochLoader or EpochDataset: it has {[*state]}"
-            )
-        flat["consumed"] = int(flat["consumed"])
+        """From the state of any release. Only those after 0.5.0 have a `number`."""
+        flat = fields_of(state)
         return cls(**{each.name: flat[each.name] for each in fields(cls) if each.name in flat})
 
 
-def places_in(state: object) -> Iterator[Place]:
-    """Those that lie within the state of another library's loader."""
-    if isinstance(state, Mapping):
-        if state.keys() >= {"manifest", "consumed"}:
-            yield Place.read(state)
-        for part in state.values():
-            yield from places_in(part)
+def fields_of(state: Mapping[str, Any]) -> dict[str, Any]:
+    """Releases up to 0.4.0 saved a key for each field, and not the epoch's number."""
+    if "consumed" not in state:
+        raise ValueError(f"this is no state of eshuf: it has {[*state]}")
+    flat = {**state, "pass_number": state.get("pass"), "epoch": None}
+    if str(flat.get("order")).startswith("{"):
+        whole = json.loads(flat.pop("order"))
+        # A partial load of an older checkpoint leaves the fresh state's text in place.
+        flat |= whole if whole["manifest"] == flat.get("manifest") else {}
+    return flat | {"consumed": int(flat["consumed"])}

@@ -1,0 +1,36 @@
+# The trainer states its place
+
+This supersedes [a trainer's place as one value](a-trainers-place.md).
+
+## The problem
+
+A loader moved when it was read, so it had to guess which reads trained. Five ways to skip or repeat records stayed open, and for each a sound program makes
+the same calls as a wrong one. The guesses took patches of three libraries, a socket to loader workers and reading the call stack.
+
+## Options
+
+| option | outcome |
+|---|---|
+| More refusals in the loader | Each refuses a sound program. |
+| Every batch is a step with a ticket, and a dataset is made from a bookmark | A sketch was exact in 879 resumes. It broke the plain loop, `follow` and every program under Lightning. |
+| **Plain loops are whole and have no state. `follow`, or `steps` with `take`, goes on from a bookmark** | Chosen. |
+
+**When a pass ends.** If `follow` ended it at the last batch, a resume from there would skip what the program does after its loop, such as a step of its schedule. If it never did, a second pass
+without a number would be empty after a resume. So it ends with its loop. `take` cannot see a loop's end, so there the last step ends the pass.
+
+**Other loaders.** A plain `DataLoader` that saves nothing has no place to guess, and keeping it was weighed. But without patches and the call stack, an `EpochDataset` cannot tell it from
+Accelerate's second division, Hugging Face's `Trainer`, `from_generator` with several workers or Lightning without the callback, and its workers cannot compare ranks.
+Allowing it only without workers, and while no framework is imported, would have left little and made imports decide. So only an `EpochLoader` reads a dataset.
+
+**Lightning** could have been given steps, but then every `training_step` changes. The callback reads Lightning's own iterators instead, which no look can reach. Its checkpoints did not change.
+
+## What failed
+
+- The early refusal of Lightning without the callback first fired whenever a sampler got its epoch while an iterator waited. On two ranks a validation left such an iterator behind. Now only a loader's first such call counts.
+- An old state whose pass had its epoch's number was first taken as clear. A run with two passes over each epoch saves such states too, so every numbered pass now asks for `saved_epoch`.
+
+## What it costs
+
+A prefetcher in the trainer's own thread behind `follow` still cannot be seen. One in another thread makes the save fail. Fabric's wrapper ends a plain loop at an error that is caught.
+
+120 states and checkpoints, saved by the packages of 0.1.0 to 0.5.0, resume exactly, with the one number where they lack it.
