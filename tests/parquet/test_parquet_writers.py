@@ -1,6 +1,9 @@
 """Parquet as writers, and those who append to files, really leave it."""
 
 import io
+import lzma
+import re
+from pathlib import Path
 
 import pytest
 from tables import needs_arrow, pa, pq, read, write
@@ -58,3 +61,31 @@ def test_a_table_that_is_partitioned_in_two_ways_is_refused(refusal, shuffle, tm
     assert len(read(shuffle(tmp_path / "in/lang*"))) == 6
     write(tmp_path / "in/whole.parquet", rows)
     assert "Two ways" in refusal(tmp_path / "in/lang*", tmp_path / "in/whole.parquet")
+
+
+def of_polars(name):
+    """What Polars 1.38.1 wrote, by its defaults, for the rows in the tests below."""
+    return lzma.decompress((Path(__file__).parent / f"polars/{name}.parquet.xz").read_bytes())
+
+
+def test_zeros_in_the_statistics_of_polars_are_no_hole(cluster, name, shuffle, tmp_path):
+    path = write_records(tmp_path / "in/a.parquet", [of_polars("zeros")])
+    rows = [{"id": n, "mask": bytes(9000) + bytes([n])} for n in range(3)]
+    assert read(shuffle()).sort_by("id").to_pylist() == rows
+    assert cluster.json("dataset", "add", name, path)["records"] == 3
+
+
+def test_a_hole_after_such_statistics_is_still_refused(refusal, tmp_path):
+    file = of_polars("zeros")
+    column = pq.read_metadata(io.BytesIO(file)).row_group(0).column(1)
+    end = column.data_page_offset + column.total_compressed_size
+    for begin in column.data_page_offset, end - 9000:
+        write_records(tmp_path / "in/a.parquet", [file[:begin], bytes(end - begin), file[end:]])
+        assert re.search("stretch of zeros|`mask`", refusal())
+
+
+def test_a_page_header_may_grow_with_the_memory(refusal, shuffle, tmp_path):
+    write_records(tmp_path / "in/a.parquet", [of_polars("long")])
+    assert "grows with --memory" in refusal(tmp_path / "in", "--memory=400MB")
+    texts = read(shuffle(flags=["--memory=1GB"]))["text"].to_pylist()
+    assert sorted(texts) == [letter * 9_000_000 for letter in "ab"]

@@ -126,6 +126,7 @@ ONE_SET = {
     "partitions": {"web_0_text_document": SOME[:50], "web_1_text_document": SOME[50:]},
     "corpora": {"web_text_document": SOME[:50], "code_content_document": SOME[50:]},
     "years": {"web_text_document": SOME[:70], "web_2024_text_document": SOME[70:]},
+    "a sequel": {"web_text_document": SOME[:70], "web_2_text_document": SOME[70:]},
     "packed": {"a": PACKED[:50], "b": PACKED[50:100], "c": PACKED[100:200]},
     "the same first document": {"a": SOME[:50], "b": SOME[:1] + SOME[50:]},
 }

@@ -25,7 +25,8 @@ bool HasOnlyCodes(const parquet::ColumnChunkMetaData& chunk) {
 
 // Without categories if the row group has no dictionary, or one that is too large.
 pb::ParquetField DictionaryOf(ParquetFile& file, int group, int leaf) {
-  const auto reader = file.OpenFor(group, /*ahead_bytes=*/0, *arrow::system_memory_pool());
+  static LimitedPool unlimited(UINT64_MAX);  // It outlives the file, which keeps a buffer.
+  const auto reader = file.OpenFor(group, /*ahead_bytes=*/0, unlimited);
   const auto pages = reader->RowGroup(group)->GetColumnPageReader(leaf);
   const std::shared_ptr<parquet::Page> first = pages->NextPage();
   pb::ParquetField found;

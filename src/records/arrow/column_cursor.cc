@@ -129,8 +129,9 @@ std::unique_ptr<ColumnCursor> ColumnCursor::Counting(uint64_t first, uint64_t st
 }
 
 std::unique_ptr<ColumnCursor> ColumnCursor::Make(parquet::RowGroupReader& group,
-                                                 const RowLeaf& leaf, arrow::MemoryPool& pool) {
+                                                 const RowLeaf& leaf, LimitedPool& pool) {
   std::unique_ptr<parquet::PageReader> pages = group.GetColumnPageReader(leaf.column);
+  pages->set_max_page_header_size(pool.page_header_bytes_max());
   // Arrow's reader would take such a page for the column's end.
   pages->set_data_page_filter(
       [](const parquet::DataPageStats& page) { return page.num_values == 0; });

@@ -9,6 +9,7 @@
 #include <optional>
 #include <string>
 
+#include "records/arrow/limited_pool.h"
 #include "records/arrow/row_encoding.h"
 #include "records/arrow/row_layout.h"
 
@@ -19,7 +20,7 @@ class ColumnCursor {
  public:
   // It holds one page, and the column's dictionary. `leaf` and `pool` must outlive it.
   static std::unique_ptr<ColumnCursor> Make(parquet::RowGroupReader& group, const RowLeaf& leaf,
-                                            arrow::MemoryPool& pool);
+                                            LimitedPool& pool);
   // Columns that the file does not store.
   static std::unique_ptr<ColumnCursor> Repeating(std::optional<std::string> text);
   static std::unique_ptr<ColumnCursor> Counting(uint64_t first, uint64_t step);

@@ -3,9 +3,12 @@
 
 #include <arrow/memory_pool.h>
 
+#include <algorithm>
+#include <bit>
 #include <cstdint>
 
 #include "records/arrow/recycling_pool.h"
+#include "runtime/base/bytes.h"
 
 namespace eshuf {
 
@@ -17,6 +20,11 @@ class LimitedPool final : public arrow::ProxyMemoryPool {
 
   // What would have been in use after the allocation that was refused, or 0 if none was.
   [[nodiscard]] uint64_t bytes_wanted() const { return bytes_wanted_; }
+
+  // Arrow copies a header's statistics twice outside the pool. Its own limit is the least.
+  [[nodiscard]] uint32_t page_header_bytes_max() const {
+    return std::bit_floor(std::clamp<uint64_t>(bytes_max_ / 4, 16 * kMiB, kGiB));
+  }
 
   arrow::Status Allocate(int64_t size, int64_t alignment, uint8_t** out) override {
     ARROW_RETURN_NOT_OK(Admit(size));

@@ -9,6 +9,7 @@
 #include <numeric>
 #include <string>
 
+#include "records/arrow/page_holes.h"
 #include "records/files/storage.h"
 #include "records/format/magic.h"
 #include "records/format/parquet_header.h"
@@ -29,8 +30,7 @@ struct StoredRange {
 class StoredBytes final : public arrow::io::RandomAccessFile {
  public:
   explicit StoredBytes(const pb::InputFile& file)
-      : path_(GivenPath(file)),
-        seeks_holes_(!file.accepted() && !file.shard()),
+      : file_(file),
         size_(static_cast<int64_t>(file.size())),
         reader_(StorageFor(file.path()).Open(file)) {}
 
@@ -38,14 +38,16 @@ class StoredBytes final : public arrow::io::RandomAccessFile {
 
   // Most writers give pages no CRC, so until the next call, these are searched for holes as they
   // are read.
-  void Watch(std::span<const StoredRange> compressed) {
+  void Watch(std::span<const StoredChunk> compressed) {
     watched_.clear();
-    if (!seeks_holes_) return;
-    for (const auto [begin, end] : compressed) watched_.emplace(end, Watched{.begin = begin});
+    if (file_.accepted() || file_.shard()) return;
+    for (const StoredChunk& chunk : compressed) {
+      watched_.emplace(chunk.end, Watched{.chunk = chunk, .begin = chunk.begin});
+    }
   }
 
   // Until the next call, buffers come from `pool`, and reads within this range from memory.
-  void Prepare(arrow::MemoryPool& pool, int64_t begin, int64_t end) {
+  void Prepare(LimitedPool& pool, int64_t begin, int64_t end) {
     pool_ = &pool;
     held_.reset();
     PARQUET_ASSIGN_OR_THROW(held_, ReadAt(begin, end - begin, true));
@@ -75,7 +77,8 @@ class StoredBytes final : public arrow::io::RandomAccessFile {
     if (held_ && position >= held_begin_ && position + count <= held_begin_ + held_->size()) {
       return arrow::SliceBuffer(held_, position - held_begin_, count);
     }
-    ARROW_ASSIGN_OR_RAISE(auto buffer, arrow::AllocateResizableBuffer(count, pool_));
+    arrow::MemoryPool* const pool = pool_ != nullptr ? pool_ : arrow::system_memory_pool();
+    ARROW_ASSIGN_OR_RAISE(auto buffer, arrow::AllocateResizableBuffer(count, pool));
     ARROW_ASSIGN_OR_RAISE(count, ReadAt(position, count, allow_short_read, buffer->mutable_data()));
     ARROW_RETURN_NOT_OK(buffer->Resize(count, false));
     return buffer;
@@ -94,12 +97,11 @@ class StoredBytes final : public arrow::io::RandomAccessFile {
   }
 
  private:
-  // After noise, Snappy stores almost 5,000 zeros in a row as they are.
-  static constexpr size_t kHoleBytes = 8 * kKiB;
-
   struct Watched {
+    StoredChunk chunk;
     int64_t begin;  // Of what is still to be read.
-    HoleFinder holes{kHoleBytes};
+    HoleFinder holes{kPageHoleBytes};
+    bool is_sound = false;  // All its pages have been searched.
   };
 
   void RefuseHoles(std::string_view bytes, int64_t position) {
@@ -107,22 +109,26 @@ class StoredBytes final : public arrow::io::RandomAccessFile {
     for (auto& [own_end, column] :
          std::ranges::subrange(watched_.upper_bound(position), watched_.end())) {
       if (column.begin >= end) return;
+      if (column.is_sound) continue;
       const int64_t begin = std::max(column.begin, position);
       column.begin = std::min(own_end, end);
       column.holes.Add(bytes.substr(begin - position, column.begin - begin), begin);
-      if (const auto hole = column.holes.hole(/*short_at_end=*/false))
-        throw Refusal(path_, *hole, "{}", kHole);
+      const std::optional<uint64_t> zeros = column.holes.hole(/*short_at_end=*/false);
+      if (!zeros) continue;
+      const auto hole =
+          FindHoleInPages(std::make_shared<StoredBytes>(file_), column.chunk, *zeros, *pool_);
+      if (hole) throw Refusal(GivenPath(file_), *hole, "{}", kHole);
+      column.is_sound = true;
     }
   }
 
   static arrow::Status Unused() { return arrow::Status::NotImplemented("reading in sequence"); }
 
-  std::string path_;
-  bool seeks_holes_;
+  pb::InputFile file_;
   std::map<int64_t, Watched> watched_;  // By their ends.
   int64_t size_;
   std::unique_ptr<FileReader> reader_;
-  arrow::MemoryPool* pool_ = arrow::system_memory_pool();
+  LimitedPool* pool_ = nullptr;
   std::shared_ptr<arrow::Buffer> held_;
   int64_t held_begin_ = 0;
 };
@@ -173,7 +179,7 @@ bool BeginsAsParquet(std::string_view bytes) {
 }
 
 // Adds the ranges of its compressed columns to `compressed`.
-StoredRange RangeOf(const parquet::RowGroupMetaData& group, std::vector<StoredRange>& compressed) {
+StoredRange RangeOf(const parquet::RowGroupMetaData& group, std::vector<StoredChunk>& compressed) {
   StoredRange range{.begin = std::numeric_limits<int64_t>::max()};
   for (int column = 0; column < group.num_columns(); ++column) {
     const auto chunk = group.ColumnChunk(column);
@@ -182,7 +188,7 @@ StoredRange RangeOf(const parquet::RowGroupMetaData& group, std::vector<StoredRa
     // The other codecs may store a whole page as it is.
     if (chunk->compression() == parquet::Compression::SNAPPY ||
         chunk->compression() == parquet::Compression::ZSTD) {
-      compressed.push_back({.begin = begin, .end = end});
+      compressed.push_back({begin, end, chunk->num_values(), group.schema()->Column(column)});
     }
   }
   return range;
@@ -268,10 +274,10 @@ ParquetFile::ParquetFile(const pb::InputFile& file) : bytes_(std::make_shared<St
 }
 
 std::unique_ptr<parquet::ParquetFileReader> ParquetFile::OpenFor(int group, uint64_t ahead_bytes,
-                                                                 arrow::MemoryPool& pool) {
+                                                                 LimitedPool& pool) {
   parquet::ReaderProperties properties(&pool);
   properties.set_page_checksum_verification(true);
-  std::vector<StoredRange> compressed;
+  std::vector<StoredChunk> compressed;
   const auto [begin, end] = RangeOf(*footer_->metadata->RowGroup(group), compressed);
   bytes_->Watch(compressed);
   // A small row group is read whole, which is one request to S3 instead of one for each column.

@@ -1,7 +1,6 @@
 // One Parquet file of the input, wherever it is stored.
 #pragma once
 
-#include <arrow/memory_pool.h>
 #include <parquet/file_reader.h>
 #include <parquet/metadata.h>
 
@@ -9,6 +8,7 @@
 #include <memory>
 #include <vector>
 
+#include "records/arrow/limited_pool.h"
 #include "records/format/format.pb.h"
 
 namespace eshuf {
@@ -34,7 +34,7 @@ class ParquetFile {
   // A reader for one row group, which checks the pages' CRCs. It takes its memory from `pool`, and
   // reads ahead by about `ahead_bytes`.
   std::unique_ptr<parquet::ParquetFileReader> OpenFor(int group, uint64_t ahead_bytes,
-                                                      arrow::MemoryPool& pool);
+                                                      LimitedPool& pool);
 
   // If this is several Parquet files end to end, where the last begins. Otherwise 0.
   uint64_t FindLastJoint();

@@ -19,6 +19,8 @@ namespace eshuf {
 namespace {
 
 constexpr uint64_t kAheadBytesMax = 16 * kMiB;
+constexpr std::string_view kUnreadableHeader =
+    "Deserializing page header failed";  // Arrow's words.
 
 // Where a part of each row comes from.
 struct RowPart {
@@ -89,6 +91,15 @@ class ExtentRows {
       throw;
     } catch (const std::exception& error) {
       file_.CheckUnchanged();  // If it has changed, that is the cause.
+      const uint64_t header_bytes = pool_.page_header_bytes_max();
+      if (std::string_view(error.what()).find(kUnreadableHeader) != std::string::npos &&
+          extent_->file().size() > header_bytes) {
+        throw WindowTooLarge(Failure(fmt::format(
+            "a page's header is damaged, or larger than {} because its statistics hold whole "
+            "values. "
+            "That limit grows with --memory. Polars leaves them out with `statistics=False`",
+            FormatSize(header_bytes))));
+      }
       if (pool_.bytes_wanted() == 0) throw Failure(error.what());
       throw WindowTooLarge(Failure(fmt::format(
           "the pages of one row need {} or more to be decoded, and may have {}. For `eshuf "

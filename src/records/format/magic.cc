@@ -27,17 +27,20 @@ constexpr std::string_view kZlib = "this is zlib data. Pipe it in through `pigz 
 constexpr std::string_view kWebPage =
     "this is HTML or XML, as a server sends when a download fails. Download the file again";
 constexpr std::string_view kTar = "this is a tar archive. Use --format webdataset, or unpack it";
+constexpr std::string_view kGguf =
+    "this is a GGUF file, with a header. Save its rows as .npy first";
 constexpr std::string_view kHeaded =
     "by its name, it has a header before its rows. Save them as .npy first";
 constexpr std::string_view kUnfinished =
     "by its name, this file is unfinished. Finish it, or else rename the file";
 
+// Text can begin with any word, so a magic of letters includes the bytes that its format puts next.
 constexpr std::array kMagics = std::to_array<Magic>({
     {"\xff\xfe\0\0"sv, "", kUtf32},
     {"\0\0\xfe\xff"sv, "", kUtf32},
     {"\xff\xfe", "", kUtf16},
     {"\xfe\xff", "", kUtf16},
-    {"PAR1", "", "this is Parquet. Read it by itself, with --format parquet"},
+    {"PAR1\x15", "", "this is Parquet. Read it by itself, with --format parquet"},
     {"ARROW1\0"sv, "arrow", "this is an Arrow file. Convert it to JSON lines first"},
     {"\x80\x04\x95", "pkl", kPickle},
     {"\x80\x05\x95", "pickle", kPickle},
@@ -45,7 +48,8 @@ constexpr std::array kMagics = std::to_array<Magic>({
     {"version https://git-lfs.github.com/spec/", "",
      "this is a Git LFS pointer, not the data. Fetch that with `git lfs pull`"},
     {"MMIDIDX\0"sv, "", "this is Megatron's index of a .bin file. Name that file instead"},
-    {"LITPKDS", "", "this is a packed file of Lit-GPT, with a header. Save its rows as .npy first"},
+    {"LITPKDS\1", "",
+     "this is a packed file of Lit-GPT, with a header. Save its rows as .npy first"},
     {"x\x9c", "zz", kZlib},
     {"x\xda", "zlib", kZlib},
     {"<!DOCTYPE html", "", kWebPage},
@@ -66,7 +70,7 @@ constexpr std::array kMagics = std::to_array<Magic>({
      "xz", "this is xz data. Pipe it in through `xz -dc`"},
     {"7z\xbc\xaf\x27\x1c", "7z", "this is a 7-Zip archive. Unpack it first"},
     {"1AY&SY", "bz2", kBzip2, 4},
-    {"BZh9", "", kBzip2},
+    {"\x17rE8P\x90", "", kBzip2, 4},  // Of no data.
     {"\x04\x22\x4d\x18", "lz4", "this is LZ4 data. Pipe it in through `lz4 -dc`"},
     {"\x1f\x8b\x08", "gz", "this is gzip data that is damaged, or compressed twice"},
     {"\x28\xb5\x2f\xfd", "", "this is zstd data that is compressed twice"},
@@ -74,7 +78,10 @@ constexpr std::array kMagics = std::to_array<Magic>({
     {"\x89PNG\r\n", "", "this is a PNG image. Images are shuffled as WebDataset tars"},
     {"\xff\xd8\xff", "", "this is a JPEG image. Images are shuffled as WebDataset tars"},
     {"TNTIDX\0\0"sv, "", "this is an index of fairseq. Save its rows as .npy first"},
-    {"GGUF", "gguf", "this is a GGUF file, with a header. Save its rows as .npy first"},
+    {"GGUF\1\0"sv, "gguf", kGguf},
+    {"GGUF\2\0"sv, "", kGguf},
+    {"GGUF\3\0"sv, "", kGguf},
+    {"GGUF\0\0"sv, "", kGguf},  // Its version may be big-endian.
     {"\x83\xaf\x70\xd1", "array_record",
      "this is an ArrayRecord file. Convert it to TFRecord first"},
     {"", "mds", "this is a binary shard of MosaicML's Streaming. Convert it to JSON lines first"},

@@ -23,6 +23,8 @@ constexpr size_t kNewKeyBytes = 32;
 // An archive ends with two blocks of zeros. Most writers then pad it to a multiple of 10 or 20.
 constexpr uint64_t kClosingBytes = 2 * kTarBlockBytes;
 constexpr uint64_t kPaddedToBytes = 10 * kTarBlockBytes;
+constexpr uint64_t kEmptyArchiveBytes = 20 * kTarBlockBytes;
+constexpr uint64_t kPageBytes = 4096;
 
 // WebDataset takes a first component like `__this__` for notes about the archive.
 bool IsMetadata(std::string_view name) {
@@ -102,7 +104,7 @@ class SampleCutter final : public Cutter {
 
   void CheckLength(uint64_t file_bytes) const override {
     if (!ended_) Refuse(file_bytes, "the tar is cut short: it lacks its closing blocks of zeros");
-    CheckZerosBefore(file_bytes);
+    CheckZerosBefore(file_bytes, /*empty_archives_max=*/1);
   }
 
  private:
@@ -164,17 +166,23 @@ class SampleCutter final : public Cutter {
     if (ended_) {
       zeros_ += member.bytes();
     } else if (zeros_ > 0) {
-      CheckZerosBefore(offset);
+      CheckZerosBefore(offset, /*empty_archives_max=*/3);
       zeros_ = 0;
       archive_offset_ = offset;
     }
   }
 
-  void CheckZerosBefore(uint64_t offset) const {
+  // Empty archives that were joined on are only zeros, as a hole is. Disks and downloaders lose
+  // whole pages, so a run of that size stays in doubt.
+  void CheckZerosBefore(uint64_t offset, uint64_t empty_archives_max) const {
+    const uint64_t empties = zeros_ % kPageBytes == 0 ? 0 : empty_archives_max;
     const bool is_padding = (offset - archive_offset_) % kPaddedToBytes == 0 &&
-                            zeros_ <= kClosingBytes + (2 * kPaddedToBytes);
-    if (zeros_ > kClosingBytes && !is_padding && seeks_damage()) {
-      Refuse(offset - zeros_, "{}. They do after `tar --concatenate` or `--blocking-factor`",
+                            zeros_ <= kClosingBytes + ((1 + empties) * kEmptyArchiveBytes);
+    const bool is_unpadded = zeros_ <= kClosingBytes || zeros_ == 2 * kClosingBytes;
+    if (!is_unpadded && !is_padding && seeks_damage()) {
+      Refuse(offset - zeros_,
+             "{}. They do after `tar --concatenate` or `--blocking-factor`, or where empty tars "
+             "were joined on",
              kHole);
     }
   }

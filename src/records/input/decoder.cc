@@ -24,13 +24,14 @@ class GzipDecoder final : public Decoder {
         zeros_ += zeros;
         return Take(in, zeros);
       }
-      EndZeros();
+      EndZeros(/*at_end=*/in.empty());
       if (in.empty()) return;
       if (in.front() != '\x1f')
         throw Error(ErrorKind::kInvalid, "other data follows the gzip data");
       isal_inflate_init(&state_);
       state_.crc_flag = ISAL_GZIP;
       in_member_ = true;
+      ++members_;
     }
     const size_t room = std::min<size_t>(out.size(), kGiB);
     state_.next_in = reinterpret_cast<uint8_t*>(const_cast<char*>(in.data()));
@@ -60,9 +61,12 @@ class GzipDecoder final : public Decoder {
     offset_ += count;
   }
 
-  // A crash can leave zeros in the place of members that were appended.
-  void EndZeros() {
-    const bool is_padding = offset_ % kTarBlockBytes == 0 && zeros_ < kPaddingBytesMax;
+  // A crash can leave zeros in the place of members that were appended. As gzip does, this takes
+  // zeros at the end for padding, unless the file shows that members were appended to it.
+  void EndZeros(bool at_end) {
+    const bool fills_block = offset_ % kTarBlockBytes == 0;
+    const bool is_padding =
+        at_end ? fills_block || members_ == 1 : fills_block && zeros_ < kPaddingBytesMax;
     if (seeks_holes_ && zeros_ > kEmptyMemberBytes && !is_padding) {
       throw Error(ErrorKind::kInvalid, "{} bytes earlier: {}", zeros_, kHole);
     }
@@ -70,6 +74,7 @@ class GzipDecoder final : public Decoder {
   }
 
   bool seeks_holes_;
+  uint64_t members_ = 0;
   uint64_t offset_ = 0;
   uint64_t zeros_ = 0;  // Just before it.
   inflate_state state_{};

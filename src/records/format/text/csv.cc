@@ -282,7 +282,10 @@ class CsvCutter final : public SiftingCutter {
 
   [[nodiscard]] bool IsRecord(std::string_view row) const override {
     if (!dialect_.header) return true;
-    if (row.starts_with(kByteOrderMark)) return false;
+    if (row.starts_with(kByteOrderMark)) {
+      const bool in_doubt = seeks_damage() && dialect_.header_rows != pb::InputFile::KEPT;
+      return !header_.Matches(row) && !(in_doubt && header_.IsOtherHeader(WithoutMark(row)));
+    }
     const bool kept = dialect_.header_rows == pb::InputFile::UNSTATED
                           ? !reads_input() && !header_.unlike_data()
                           : dialect_.header_rows == pb::InputFile::KEPT;
@@ -293,8 +296,9 @@ class CsvCutter final : public SiftingCutter {
     if (!header_.Matches(row)) {
       Refuse(offset,
              "a BOM shows that another file was joined on here, and its header `{:.200}` differs "
-             "from the first file's `{:.200}`",
-             IdentityOf(WithoutMark(row), dialect_), header_.names());
+             "from the first file's `{:.200}`. If this row is a record, use --format {}",
+             IdentityOf(WithoutMark(row), dialect_), header_.names(),
+             dialect_.With(pb::InputFile::KEPT).Name());
     }
     if (header_.IsSeparatorLine(WithoutMark(row))) return;
     if (reads_input() && dialect_.header_rows == pb::InputFile::UNSTATED &&

@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string/trim.hpp>
 #include <ranges>
 #include <tuple>
 
@@ -26,6 +29,11 @@ bool IsUnlikeData(std::string_view names, const std::string& separators) {
   const size_t second = names.find_first_of(separators);
   return names.find_first_not_of(separators + std::string(kBlanks), second) != std::string::npos &&
          names.find_first_not_of(separators + "0123456789+-.eE\" ") != std::string::npos;
+}
+
+bool IsIdentifier(std::string_view field) {
+  return !field.empty() && boost::is_alpha()(field.front()) &&
+         boost::all(field, boost::is_alnum() || boost::is_any_of("_-"));
 }
 
 }  // namespace
@@ -101,6 +109,22 @@ bool RepeatedHeader::Matches(std::string_view row) const {
 
 bool RepeatedHeader::IsSeparatorLine(std::string_view row) const {
   return NamesSeparator(row) && IdentityOf(row, dialect_) == separator_line_;
+}
+
+bool RepeatedHeader::IsOtherHeader(std::string_view row) const {
+  const std::string header = names_ + '\n';
+  const std::vector<std::string_view> names = FirstRow(header, separators_, dialect_.quotes).fields;
+  std::vector<std::string_view> fields = FirstRow(row, separators_, dialect_.quotes).fields;
+  for (std::string_view& field : fields) {
+    field = boost::trim_copy_if(field, boost::is_any_of("\" \r\n"));
+  }
+  const auto is_known = [&](std::string_view field) {
+    return !field.empty() && std::ranges::any_of(names, [&](std::string_view name) {
+      return boost::iequals(name, field);
+    });
+  };
+  return fields.size() != names.size() || std::ranges::any_of(fields, is_known) ||
+         std::ranges::all_of(fields, IsIdentifier);
 }
 
 std::string RepeatedHeader::FirstBytes() const {

@@ -38,6 +38,9 @@ class RepeatedHeader {
   // The row is the header or its `sep=;` line, after a byte order mark or not.
   [[nodiscard]] bool Matches(std::string_view row) const;
   [[nodiscard]] bool IsSeparatorLine(std::string_view row) const;
+  // The row, which began with a byte order mark, is more likely another file's header than a record
+  // whose text has that mark.
+  [[nodiscard]] bool IsOtherHeader(std::string_view row) const;
   // The row goes on with the header, as when the file before it lacked its last line end.
   [[nodiscard]] bool IsGluedTo(std::string_view row) const {
     return EndsLikeNames(row) && FollowsFields(row);
