@@ -43,6 +43,10 @@ def test_a_plain_loop_is_always_whole_and_moves_nothing(epochs):
     assert (bookmark.state_dict(), count(loop), len(followed)) == (state, 1, 3)
 
 
+def test_read_on_followed_batches_goes_on_from_the_bookmark_too(epochs):
+    assert count(after(1, epochs[0]).follow(loader_of(epochs[0]).batches).read()) == 2
+
+
 @pytest.mark.parametrize("order", [[1], [0, 0], [0, 2], [0, 1, 3]], ids=str)
 def test_a_bookmark_takes_only_the_next_batch(epochs, order):
     bookmark = Bookmark()

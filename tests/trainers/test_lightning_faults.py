@@ -93,10 +93,11 @@ def test_a_trainer_without_the_callback_is_refused_and_loses_nothing(tmp_path, m
     assert fit(tmp_path, make) == {1}
 
 
-def test_a_trainer_without_the_callback_is_refused_before_its_first_batch(make):
+@pytest.mark.parametrize("wrap", [lambda x: x, lambda x: eshuf.Bookmark().follow(x)])
+def test_a_trainer_without_the_callback_is_refused_before_its_first_batch(make, wrap):
     trainer = lightning.Trainer(**devices(), barebones=True, max_epochs=1)
     with pytest.raises(RuntimeError, match="EpochCallback"):
-        trainer.fit(Counter(make, {(0, 0): fail}))
+        trainer.fit(Counter(lambda number: wrap(make(number)), {(0, 0): fail}))
 
 
 def test_a_failed_fit_stands_in_for_no_callback_and_spoils_no_resume(tmp_path, make):

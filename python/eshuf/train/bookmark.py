@@ -11,6 +11,7 @@ from typing import Any, NamedTuple, Protocol
 
 from eshuf.match import Match
 from eshuf.train.batches import Batches
+from eshuf.train.fits import CallbackCheck
 from eshuf.train.old_states import place_in
 from eshuf.train.place import Place
 
@@ -158,7 +159,7 @@ class Steps:
             raise TypeError(
                 f"a bookmark needs an EpochLoader or Batches, not a {type(loader).__name__}"
             )
-        self._bookmark, self._loader = bookmark, loader
+        self._bookmark, self._loader, self.sampler = bookmark, loader, CallbackCheck()
         self.number = loader.batches.epoch.number if number is None else operator.index(number)
 
     def __getattr__(self, name: str) -> Any:  # noqa: ANN401
@@ -170,7 +171,15 @@ class Steps:
         return self._loader.batches.count()
 
     def __iter__(self) -> Iterator[Any]:
-        return _StepLoop(self._bookmark, self._loader, self.number)
+        return self._watched(_StepLoop(self._bookmark, self._loader, self.number))
+
+    def read(self) -> Iterator[Any]:
+        """As of `Batches`, whose own would begin at the epoch's first record."""
+        return iter(self)
+
+    def _watched(self, loop: "_StepLoop") -> "_StepLoop":
+        self.sampler.watch(loop)
+        return loop
 
     def state_dict(self) -> dict[str, str]:
         """The bookmark's, for frameworks that save their loaders."""
@@ -190,7 +199,7 @@ class Followed(Steps):
         if os.getpid() != self._process:
             raise RuntimeError(_READ_AHEAD)
         _unused.pop(self._loader, None)
-        return _FollowedLoop(self._bookmark, self._loader, self.number)
+        return self._watched(_FollowedLoop(self._bookmark, self._loader, self.number))
 
 
 # What `follow` has returned for each loader, until a loop over that begins.
@@ -207,23 +216,27 @@ class _StepLoop(Iterator[Any]):
     """No generator, since one that has raised would say that its pass is over."""
 
     def __init__(self, bookmark: Bookmark, loader: Loader, number: int) -> None:
-        self._bookmark, self._loader, self._number = bookmark, loader, number
+        self._bookmark, self.loader, self._number = bookmark, loader, number
         self._source: Iterator[tuple[int, Any]] | None = None
+
+    @property
+    def has_begun(self) -> bool:
+        return self._source is not None
 
     def __next__(self) -> Any:  # noqa: ANN401
         step = self._read()
         after = step.ticket.after
-        if not self._loader.batches.count(after.consumed):
+        if not self.loader.batches.count(after.consumed):
             step.ticket.after = Place(self._number + 1, match=after.match)
         return step
 
     def _begin(self) -> Place:
-        return self._bookmark._start_of(self._number, self._loader.batches)
+        return self._bookmark._start_of(self._number, self.loader.batches)
 
     def _read(self) -> Step:
         if self._source is None:
             self._at = self._begin()
-            self._source = self._loader.placed(self._at.consumed)
+            self._source = self.loader.placed(self._at.consumed)
         end, batch = next(self._source)
         before, self._at = self._at, replace(self._at, consumed=end)
         return Step(batch, Ticket(before, self._at))
@@ -261,7 +274,7 @@ class _FollowedLoop(_StepLoop):
             self._note_move()
             raise
         except BaseException:
-            if self._source is not None:  # A new loop may try again, and none may skip the rest.
+            if self.has_begun:  # A new loop may try again, and none may skip the rest.
                 bookmark._followed = None
             raise
         self._note_move()

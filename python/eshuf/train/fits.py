@@ -1,7 +1,7 @@
 """What loaders know of `eshuf.lightning`, which they must not import."""
 
 import weakref
-from typing import Any
+from typing import Any, Protocol
 
 from eshuf.match import Match
 
@@ -38,3 +38,34 @@ def is_in_fit(loader: object) -> bool:
 
 def matches_to_resume() -> list[Match]:
     return [match for trainer in _running() for match in fits[trainer]]
+
+
+class _Loop(Protocol):
+    @property
+    def loader(self) -> object: ...
+    @property
+    def has_begun(self) -> bool: ...
+
+
+class CallbackCheck:
+    """Refuses to train under Lightning without the callback. Lightning takes it for a sampler.
+
+    Lightning's training loop makes its iterator before it first gives the sampler an epoch. Its
+    other loops, and Fabric, do that in the other order.
+    """
+
+    def __init__(self) -> None:
+        self._loops = weakref.WeakSet[_Loop]()
+        self._has_passed = False
+
+    def __reduce__(self) -> tuple[type, tuple[()]]:
+        return type(self), ()
+
+    def watch(self, loop: _Loop) -> None:
+        self._loops.add(loop)
+
+    def set_epoch(self, _number: int) -> None:
+        waiting = (loop.loader for loop in self._loops if not loop.has_begun)
+        if not self._has_passed and not all(map(is_in_fit, waiting)):
+            raise RuntimeError(NO_CALLBACK)
+        self._has_passed = True

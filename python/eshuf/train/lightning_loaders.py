@@ -163,7 +163,7 @@ def enter_epoch(trainer: Any, place: Progress, saved_records: int | None) -> Pro
     if not own and not place.states:
         return place
     loops, states = _loops(trainer), place.states
-    if not place.exact or any(loop.consumed is not None for loop in loops):
+    if not place.exact or any(loop.has_begun for loop in loops):
         raise RuntimeError(OUT_OF_STEP)
     if not states and saved_records is not None:
         states = [_state(each, saved_records) for each in own]

@@ -137,6 +137,10 @@ class Loop(Iterator[Any]):
         self._end, self._open = LoopEnd(), ExitStack()
         weakref.finalize(self, self._open.close)
 
+    @property
+    def has_begun(self) -> bool:
+        return self.consumed is not None
+
     def __next__(self) -> Any:  # noqa: ANN401
         batches = self._batches
         start = self.consumed = self._begin() if self.consumed is None else self.consumed
