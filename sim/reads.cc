@@ -63,7 +63,9 @@ uint32_t CrcOf(std::string_view bytes) {
   return crc32(0, reinterpret_cast<const Bytef*>(bytes.data()), bytes.size());
 }
 
-std::string ShardNamed(uint64_t shard) { return fmt::format("shard-{:05}.txt", shard); }
+std::string ShardNamed(const Reading& reading, uint64_t shard) {
+  return fmt::format("shard-{:05}.{}", shard, reading.expected.json ? "jsonl" : "txt");
+}
 
 Task<> ReadManifest(Reading reading) {
   const ExpectedEpoch& expected = reading.expected;
@@ -72,7 +74,7 @@ Task<> ReadManifest(Reading reading) {
   nlohmann::json shards = nlohmann::json::array();
   for (uint64_t shard = 0; shard < expected.shards; ++shard) {
     const std::string_view bytes = expected.Shards(shard, shard + 1);
-    shards.push_back({{"name", ShardNamed(shard)},
+    shards.push_back({{"name", ShardNamed(reading, shard)},
                       {"records", std::ranges::count(bytes, '\n')},
                       {"bytes", bytes.size()},
                       {"crc32", fmt::format("{:08x}", CrcOf(bytes))}});
@@ -96,7 +98,8 @@ Task<std::optional<std::string>> AskWorker(Reading& reading, std::string url, Ht
 // As curl would: a holder that fails is not replaced, but the body is never wrong or short.
 Task<> ReadShardByHttp(Reading reading) {
   const uint64_t shard = reading.world.dice().Below(reading.expected.shards);
-  HttpRequest request{.method = "GET", .path = JobPath(reading.job, "shards/" + ShardNamed(shard))};
+  HttpRequest request{.method = "GET",
+                      .path = JobPath(reading.job, "shards/" + ShardNamed(reading, shard))};
   HttpResponse response = co_await reading.api.Send(request);
   std::optional<std::string> body = std::move(response.body);
   if (response.status == 307) {

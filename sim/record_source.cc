@@ -70,13 +70,14 @@ class Source final : public BatchSource {
         begin_(ShareStart(records.size(), part, plan.parts)),
         end_(ShareStart(records.size(), part + 1, plan.parts)),
         block_records_((records.size() / plan.blocks) + 1),
+        json_(plan.json),
         repeatable_(plan.repeatable),
         seems_large_(plan.seed % 2 == 1) {}
 
   [[nodiscard]] pb::Format format() const override {
     pb::Format lines;
-    lines.set_name("lines");
-    lines.set_extension("txt");
+    lines.set_name(json_ ? "jsonl" : "lines");
+    lines.set_extension(json_ ? "jsonl" : "txt");
     return lines;
   }
 
@@ -101,6 +102,7 @@ class Source final : public BatchSource {
   size_t begin_;
   size_t end_;
   size_t block_records_;
+  bool json_;
   bool repeatable_;
   bool seems_large_;
 };

@@ -49,10 +49,14 @@ std::vector<Key> HoldoutBlocks(const Records& source, const JobPlan& job) {
   if (!job.holdout_by_content) return StreamOf("eshuf-holdout-1", source.size());
   std::vector<uint64_t> indices;
   for (size_t record = 0; record < source.size(); ++record) {
-    const std::string_view bytes = source.Slice(record, record + 1);
+    std::string_view bytes = source.Slice(record, record + 1);
+    if (job.holdout_by_id) {
+      bytes = bytes.substr(0, bytes.rfind('"'));
+      bytes = bytes.substr(bytes.rfind('"') + 1);
+    }
     indices.push_back((bytes.size() << 32) + Crc32(bytes));
   }
-  return BlocksOf("eshuf-holdout-2", indices);
+  return BlocksOf(job.holdout_by_id ? "eshuf-holdout-3" : "eshuf-holdout-2", indices);
 }
 
 uint64_t DrawFrom(const Key& block) {
@@ -117,17 +121,20 @@ void Append(const Appearance& appearance, ExpectedEpoch& epoch) {
 
 }  // namespace
 
-Records::Records(const DatasetPlan& plan) {
+Records::Records(const DatasetPlan& plan) : json(plan.json) {
   Dice dice(plan.seed);
   for (uint64_t giants = plan.giants, left = plan.records + giants; left > 0; --left) {
     const bool giant = dice.Below(left) < giants;
     giants -= giant ? 1 : 0;
-    bytes += fmt::format("{:x}.{}", plan.seed % 256, left);
+    const std::string id = fmt::format("{:x}.{}", plan.seed % 256, left);
+    bytes += plan.json ? R"({"text":")" : id;
+    const size_t text = plan.json ? bytes.size() : offsets.back();
     bytes.append(giant ? dice.Between(70 * kKiB, 280 * kKiB) : dice.Below(plan.record_bytes_max),
                  static_cast<char>('A' + dice.Below(26)));
-    for (size_t at = offsets.back(); !plan.compresses && at < bytes.size(); ++at) {
-      bytes[at] = static_cast<char>(dice.Between('\n' + 1, UINT8_MAX));
+    for (size_t at = text; !plan.compresses && at < bytes.size(); ++at) {
+      bytes[at] = static_cast<char>(dice.Between(plan.json ? '\\' + 1 : '\n' + 1, UINT8_MAX));
     }
+    if (plan.json) bytes += R"(","id":")" + id + R"("})";
     bytes += '\n';
     sizes.push_back(bytes.size() - offsets.back());
     offsets.push_back(bytes.size());
@@ -139,14 +146,14 @@ bool IsExcluded(const JobPlan& job, uint64_t record) {
 }
 
 ExpectedEpoch::ExpectedEpoch(std::span<const Records> datasets, const JobPlan& job)
-    : shards(job.shards) {
+    : shards(job.shards), json(datasets.front().json) {
   for (const Appearance& each : InOrder(datasets, job, job.epoch, SpansOf(job)))
     Append(each, *this);
 }
 
 ExpectedEpoch::ExpectedEpoch(std::span<const Records> datasets, const JobPlan& job,
                              uint64_t position)
-    : shards(job.shards) {
+    : shards(job.shards), json(datasets.front().json) {
   std::vector<Span> spans = SpansOf(job);
   const std::vector<Appearance> before = InOrder(datasets, job, job.epoch, spans);
   std::set<decltype(Appearance::identity)> given;

@@ -20,6 +20,7 @@ struct Records {
     return std::string_view(bytes).substr(offsets[begin], offsets[end] - offsets[begin]);
   }
 
+  bool json;
   std::string bytes;
   std::vector<uint32_t> sizes;
   std::vector<size_t> offsets{0};
@@ -42,6 +43,7 @@ struct ExpectedEpoch {
   }
 
   uint64_t shards;
+  bool json;
   std::vector<uint64_t> numbers;  // By position.
   std::string bytes;
   std::vector<size_t> offsets{0};

@@ -173,6 +173,15 @@ void MakeItGoInWaves(Dice& dice, Scenario& scenario) {
   dataset.load_max = PaceOf(cluster) * static_cast<int64_t>(dataset.blocks) * 3 / 2;
 }
 
+// Workers must then decode records, with dictionaries that come with their tasks.
+void HoldOutByIds(Scenario& scenario) {
+  for (JobPlan& job : scenario.jobs) {
+    job.holdout_by_id = job.holdout != 0 && job.holdout_by_content;
+  }
+  const bool any = std::ranges::any_of(scenario.jobs, &JobPlan::holdout_by_id);
+  for (DatasetPlan& dataset : scenario.datasets) dataset.json = any;
+}
+
 }  // namespace
 
 Scenario DrawScenario(uint64_t seed) {
@@ -201,6 +210,7 @@ Scenario DrawScenario(uint64_t seed) {
   if (dice.Percent(25)) scenario.racks = dice.Between(2, 4);
   if (dice.Percent(8)) scenario.cluster.memory_bytes = {kRelayWorkerBytes};
   if (dice.Percent(30)) scenario.page_entries_max = dice.Between(1, 3);
+  if (dice.Percent(50)) HoldOutByIds(scenario);
   return scenario;
 }
 
@@ -222,8 +232,7 @@ std::string Describe(const Scenario& scenario) {
     text += fmt::format(
         "job: datasets {}, {} shards; in thousandths, repeats {} after {}, and {} {} by {}\n",
         job.datasets, job.shards, job.repeats, job.consumed,
-        job.only_holdout ? "only the holdout" : "holdout", job.holdout,
-        job.holdout_by_content ? "content" : "position");
+        job.only_holdout ? "only the holdout" : "holdout", job.holdout, job.HoldoutBy());
   }
   return text;
 }

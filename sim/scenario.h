@@ -37,6 +37,7 @@ struct DatasetPlan {
   uint64_t blocks = 1;
   uint32_t parts = 1;
   bool compresses = true;
+  bool json = false;  // Each record is then an object that ends with its `id`.
   bool repeatable = true;
   bool removed_early = false;  // As soon as its jobs have been submitted.
   Duration interrupt_after{};  // If set, the first upload is killed then, and begun again.
@@ -58,6 +59,7 @@ struct JobPlan {
   uint64_t holdout = 0;
   bool only_holdout = false;
   bool holdout_by_content = false;
+  bool holdout_by_id = false;      // In place of all its content.
   std::vector<uint64_t> consumed;  // As `repeats`.
   uint64_t excluded = 0;           // Thousandths of each dataset's records. See IsExcluded.
 
@@ -68,6 +70,11 @@ struct JobPlan {
   Duration submit_after{};  // Counted from when its datasets are confirmed.
   Fate fate = Fate::kKept;
   Duration fate_after{};  // Counted from the submission.
+
+  [[nodiscard]] const char* HoldoutBy() const {
+    if (holdout_by_id) return "column:id";
+    return holdout_by_content ? "content" : "position";
+  }
 };
 
 // The steps of the work to which faults are tied, so that they hit while something is under way.

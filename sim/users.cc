@@ -40,7 +40,7 @@ nlohmann::json RequestFor(const JobPlan& job, const std::vector<std::string>& da
   for (const uint64_t repeat : job.repeats) request["repeat"].push_back(decimal(repeat));
   for (const uint64_t consumed : job.consumed) request["consumed"].push_back(decimal(consumed));
   request.update({{"holdout", decimal(job.holdout)},
-                  {"holdout_by", job.holdout_by_content ? "content" : "position"},
+                  {"holdout_by", job.HoldoutBy()},
                   {"only_holdout", job.only_holdout}});
   return request;
 }
