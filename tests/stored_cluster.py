@@ -64,6 +64,9 @@ NOISE_REPEAT = 800
 NUMBERS = [b"%d\n" % number for number in range(24_000)]
 EXCLUDED = range(0, len(NUMBERS), 2)  # Too many for a manifest.
 STOP = 100
+KEYED = [
+    b'{"text": "%s", "id": %d}\n' % (b"z" * (n % 50), n) for n in range(400)
+]  # From format 7 on.
 
 
 @contextlib.contextmanager
@@ -247,6 +250,8 @@ def fill_with_runs(cluster, folder):
     names["next"] = cluster.shuffle(
         "numbers", seed, "--epoch=1", f"--after={names['first']}:{STOP}"
     )
+    cluster.run("dataset", "add", "keyed", write_records(folder / "keyed.jsonl", KEYED))
+    names["keyed"] = cluster.shuffle("keyed", seed, "--holdout=0.2", "--holdout-by=column:id")
     for job in names.values():
         cluster.run("wait", job, "--all-copies")
     (folder / "recipe.json").write_bytes(cluster.run("recipe", names["short"]))

@@ -5,7 +5,7 @@ import shutil
 import mix_reference
 import pytest
 
-from stored_cluster import DOCUMENTS, EXCLUDED, FOLDER, NOISE, NOISE_REPEAT, NUMBERS, STOP
+from stored_cluster import DOCUMENTS, EXCLUDED, FOLDER, KEYED, NOISE, NOISE_REPEAT, NUMBERS, STOP
 
 
 @pytest.mark.parametrize("lost", ["nothing", "the metadata", "the segments"])
@@ -31,6 +31,9 @@ def test_a_stored_run_is_whole_and_goes_on(stored, lost, tmp_path):
         assert same, job
 
     assert_holds(names["woven"], mix_reference.mix([NOISE], "stored", repeats=[NOISE_REPEAT]))
+    if "keyed" in names:
+        keyed = mix_reference.mix([KEYED], "stored", holdout="0.2", holdout_by="column:id")
+        assert_holds(names["keyed"], keyed)
     run = mix_reference.Run("stored")
     excluded = [(0, number) for number in EXCLUDED]
     assert_holds(names["first"], run.epoch([NUMBERS, DOCUMENTS], 0, excluded=excluded))
