@@ -69,7 +69,9 @@ Task<> Server::Serve() {
     disk.started = world_->now();
     Result<> ended = co_await Try(program_(*this, *rpc, *http));
     const bool disk_fails = disk_detached_ || disk.read_failures > 0 || disk.write_bans > 0;
-    if (!disk_fails && !ended.Is(ErrorKind::kExhausted)) ended.ThrowIfFailed();
+    const bool is_refused = is_lent && ended.Is(ErrorKind::kConflict);
+    if (is_refused) process.Log("folder_refused", "{}", ended.error().what());
+    if (!disk_fails && !is_refused && !ended.Is(ErrorKind::kExhausted)) ended.ThrowIfFailed();
     co_await process.Sleep(1s);
   }
 }
@@ -146,7 +148,9 @@ Task<> Cluster::Work(size_t machine, Server& server, Listener& rpc, Listener& ht
     server.Id();
     heartbeat.set_version(ESHUF_VERSION);
   };
-  return RunWorker(server.process, server.disk, rpc, http, std::move(options));
+  co_await AwaitOwnCluster(server.process, server.disk, options);
+  server.disk.started = world.now();
+  co_await RunWorker(server.process, server.disk, rpc, http, std::move(options));
 }
 
 std::vector<Server*> Cluster::Workers() {

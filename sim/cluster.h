@@ -48,6 +48,8 @@ class Server {
   FakeDisk disk;
   std::set<WorkerId> ids;  // All that it is known to have had.
   Process process;
+  bool is_lent =
+      false;  // Its folder is another cluster's, so the run does not fail if it is refused.
 
  private:
   void BeforeChange();

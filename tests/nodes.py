@@ -2,11 +2,13 @@
 
 import base64
 import contextlib
+import hmac
 import http.client
 import json
 import os
 import ssl
 import subprocess
+import tempfile
 
 import pytest
 
@@ -34,12 +36,26 @@ def assert_epoch(client, job, folder):
     assert_output(folder / "out", RECORDS, 42)
 
 
+def load_etcd_identity(context, member_folder):
+    """A node keeps no key, so that is derived from the secret beside the nodes' folders."""
+    certificate, key = member_folder / "certificate.pem", member_folder / "key.pem"
+    if key.exists():
+        context.load_cert_chain(certificate, key)
+        return
+    secret = (member_folder.parents[1] / "secret").read_bytes().strip()
+    seed = hmac.digest(secret, b"eshuf-etcd-identity-1", "sha256")
+    pkcs8 = base64.b64encode(bytes.fromhex("302e020100300506032b657004220420") + seed)
+    with tempfile.NamedTemporaryFile(buffering=0) as file:
+        file.write(b"-----BEGIN PRIVATE KEY-----\n%s\n-----END PRIVATE KEY-----\n" % pkcs8)
+        context.load_cert_chain(certificate, file.name)
+
+
 def etcd_request(address, identity, path, body=None, timeout=None):
     """Asks etcd, showing the certificate in the folder `identity`, if any."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
     if identity:
-        context.load_cert_chain(identity / "certificate.pem", identity / "key.pem")
+        load_etcd_identity(context, identity)
     with contextlib.closing(
         http.client.HTTPSConnection(address, context=context, timeout=timeout)
     ) as connection:

@@ -101,6 +101,11 @@ void PrintRole(const std::string& role, const nlohmann::ordered_json& processes)
 // The text can be given to a shell's `eval`.
 void PrintStatus(const FolderFlags& flags) {
   const nlohmann::ordered_json status = DescribeProcesses(LaunchFolder(flags.dir));
+  const bool has_token = !status["token"].is_null();
+  if (flags.show_token && !has_token) {
+    throw Error(ErrorKind::kInvalid,
+                "a node's folder holds no secret; run `eshuf token --secret-file FILE` instead");
+  }
   if (flags.json) {
     fmt::print("{}\n", status.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
     return;
@@ -109,7 +114,7 @@ void PrintStatus(const FolderFlags& flags) {
              fmt::join(status["urls"].get<std::vector<std::string>>(), ","));
   if (flags.show_token) {
     fmt::print("export ESHUF_TOKEN={}\n", status["token"].get<std::string>());
-  } else {
+  } else if (has_token) {
     fmt::print("# --show-token adds the administrator's token\n");
   }
   for (const char* role : {"workers", "coordinators", "etcd"}) PrintRole(role, status[role]);
@@ -180,7 +185,6 @@ void AddCluster(CLI::App& app) {
 void AddNode(CLI::App& app) {
   struct Flags : NodeOptions {
     std::string dir;
-    std::string secret_file;
   };
   const auto flags = std::make_shared<Flags>();
   CLI::App& node = *app.add_subcommand("node", "Run this machine's part of a cluster");

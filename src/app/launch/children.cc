@@ -13,9 +13,10 @@
 
 namespace eshuf {
 
-Children::Children(LaunchFolder folder, Bond bond)
+Children::Children(LaunchFolder folder, Bond bond, std::string secret)
     : folder_(std::move(folder)),
       bond_(bond),
+      secret_(std::move(secret)),
       program_(std::filesystem::read_symlink("/proc/self/exe")) {}
 
 void Children::Start(ProcessId process) {
@@ -25,9 +26,10 @@ void Children::Start(ProcessId process) {
                                      std::to_string(process.index),
                                      "--dir",
                                      folder_.path()};
+  const Descriptor secret = MemoryFile(secret_);
   posix_spawn_file_actions_t files;
   posix_spawn_file_actions_init(&files);
-  posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_adddup2(&files, secret.get(), STDIN_FILENO);
   if (bond_ == Bond::kDetached) {
     posix_spawn_file_actions_addopen(&files, STDERR_FILENO, folder_.LogOf(process).c_str(),
                                      O_WRONLY | O_CREAT | O_APPEND, 0600);

@@ -12,7 +12,8 @@
 
 namespace eshuf {
 
-// The hidden subcommand that runs one process: `eshuf run-process ROLE INDEX --dir DIR`.
+// The hidden subcommand that runs one process: `eshuf run-process ROLE INDEX --dir DIR`. It reads
+// the secret from its standard input.
 inline constexpr const char* kRunProcessCommand = "run-process";
 
 class Children {
@@ -27,7 +28,7 @@ class Children {
     std::string how;  // "exited with status 1"
   };
 
-  Children(LaunchFolder folder, Bond bond);
+  Children(LaunchFolder folder, Bond bond, std::string secret);
 
   void Start(ProcessId process);
   [[nodiscard]] bool Has(ProcessId process) const { return pids_.contains(process); }
@@ -41,6 +42,7 @@ class Children {
  private:
   LaunchFolder folder_;
   Bond bond_;
+  std::string secret_;
   std::filesystem::path program_;
   std::map<ProcessId, pid_t> pids_;
 };

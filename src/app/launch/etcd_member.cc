@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "app/launch/etcd_access.h"
+#include "app/launch/etcd_hosts.h"
 #include "app/launch/etcd_stall.h"
 #include "app/launch/etcd_start.h"
 #include "app/launch/etcd_survey.h"
@@ -92,7 +93,7 @@ class EtcdMember {
 
  private:
   Task<> Answer(HttpReply& reply) {
-    return reply.Send({.status = 503, .body = WaitingReply(members_[self_]).dump()});
+    return reply.Send({.status = 503, .body = WaitingReply(members_[self_], *settings_).dump()});
   }
 
   void Say(std::string_view event, std::string_view detail) {
@@ -151,6 +152,12 @@ class EtcdMember {
     if (held_back_)
       return "etcd keeps ending or stalls on this disk, so the other members go first";
     if (const size_t other = First(IsStranger); other < members_.size()) {
+      if (members_[other].other_hosts) {
+        return fmt::format(
+            "{} belongs to another cluster, since its --coordinators is not {}. Give all metadata "
+            "hosts the list with which the cluster was founded",
+            settings_->etcd[other], fmt::join(settings_->etcd, ","));
+      }
       return fmt::format(
           "{} belongs to another cluster, as after a start with a wrong --dir or --coordinators. "
           "Start the metadata hosts with the right ones. If it is this disk that is no longer "
@@ -335,9 +342,18 @@ class EtcdMember {
     return path;
   }
 
+  // The key opens the metadata, so a node keeps it off the disk, as it does the secret. etcd
+  // inherits the descriptor.
+  std::string KeyFile(std::string_view pem) {
+    if (settings_->local) return Save(kEtcdKeyFile, pem);
+    return fmt::format("/proc/self/fd/{}", MemoryFile(pem).Release());
+  }
+
   // etcd ignores `state` and `peer_urls` if it finds a log on its disk.
   std::vector<std::string> Arguments(std::string_view state, std::vector<std::string> peer_urls) {
-    const auto name_of = [](const std::string& url) { return url.substr(url.rfind('/') + 1); };
+    const auto name_of = [&](const std::string& url) {
+      return EtcdMemberName(url, settings_->etcd);
+    };
     for (std::string& url : peer_urls) url = fmt::format("{}={}", name_of(url), url);
     const std::string peer_url = EtcdUrl(base_, kEtcdPeerPort);
     const std::string listen_base = settings_->ListenAddress(base_);
@@ -368,13 +384,14 @@ class EtcdMember {
       arguments.push_back(fmt::format("--quota-backend-bytes={}", quota));
     }
     const EtcdCredentials& credentials = etcd_.credentials;
+    const std::string key = KeyFile(credentials.identity.key_pem);
     for (const std::string port : {"--", "--peer-"}) {
       arguments.insert(
           arguments.end(),
           {port + "client-cert-auth",
            port + "trusted-ca-file=" + Save("authority.pem", credentials.authority_pem),
            port + "cert-file=" + Save("certificate.pem", credentials.identity.certificate_pem),
-           port + "key-file=" + Save("key.pem", credentials.identity.key_pem)});
+           port + "key-file=" + key});
     }
     return arguments;
   }

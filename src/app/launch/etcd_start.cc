@@ -96,15 +96,14 @@ uint64_t FoundingOf(Members members, size_t self, uint64_t drawn) {
   return self == 0 ? drawn : 0;
 }
 
-// A cluster with several hosts never has fewer than two members.
 bool IsStranger(const MemberView& other, const MemberView& self) {
-  if (other.alone) return true;
+  if (other.other_hosts) return true;
   if (IsNew(self) || IsNew(other)) return false;
   return other.cluster != 0 && self.cluster != 0 && other.cluster != self.cluster;
 }
 
 bool MayFollow(const MemberView& other, const MemberView& self) {
-  return other.state == MemberState::kInQuorum && !other.alone &&
+  return other.state == MemberState::kInQuorum && !other.other_hosts &&
          (other.restored || !IsStranger(other, self));
 }
 

@@ -26,10 +26,10 @@ enum class MemberState : uint8_t {
 
 struct MemberView {
   MemberState state = MemberState::kAway;
-  uint64_t cluster = 0;   // That of its log, or 0 if that is not known.
-  bool learner = false;   // It runs, and some member lists it as one without a vote.
-  bool alone = false;     // It runs as the only member of its cluster.
-  bool restored = false;  // It is in a quorum that has restored a backup since our last write.
+  uint64_t cluster = 0;      // That of its log, or 0 if that is not known.
+  bool learner = false;      // It runs, and some member lists it as one without a vote.
+  bool other_hosts = false;  // It was started with another list of hosts.
+  bool restored = false;     // It is in a quorum that has restored a backup since our last write.
 
   // The rest is known only of a waiting member.
   std::optional<LogEnd> log;       // None on an empty disk.

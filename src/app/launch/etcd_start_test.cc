@@ -120,7 +120,7 @@ TEST(EtcdStart, NoDiskIsGivenUpForAnotherClusterUnlessThatWasRestored) {
   EXPECT_EQ(Choose({kBlank, stranger, stranger}), kRejoin);
   stranger.restored = true;
   EXPECT_EQ(Choose({own, stranger, stranger}), kRejoin);
-  stranger.alone = true;
+  stranger.other_hosts = true;
   EXPECT_EQ(Choose({own, stranger, kAway}, 1h), kWait);
   EXPECT_EQ(Choose({kBlank, stranger, kAway}, 1h), kWait);
 }

@@ -3,6 +3,7 @@
 #include <charconv>
 #include <nlohmann/json.hpp>
 
+#include "app/launch/etcd_hosts.h"
 #include "app/launch/etcd_voters.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/meta/etcd_timing.h"
@@ -15,10 +16,11 @@ namespace {
 
 using nlohmann::json;
 
-MemberView WaitingView(const json& reply) {
+MemberView WaitingView(const json& reply, const std::string& hosts) {
   const json& end = reply["log_end"];
   return {.state = MemberState::kWaiting,
           .cluster = reply.value("cluster", uint64_t{0}),
+          .other_hosts = reply.value("hosts", hosts) != hosts,
           .log = end.is_null() ? std::nullopt : std::optional(LogEnd{end.at(0), end.at(1)}),
           .founding = reply.value("founding", uint64_t{0}),
           .may_vote_empty = reply.at("may_vote_empty"),
@@ -34,9 +36,10 @@ uint64_t ClusterOf(const HttpResponse& response) {
 
 }  // namespace
 
-json WaitingReply(const MemberView& self) {
+json WaitingReply(const MemberView& self, const Settings& settings) {
   return {{"log_end", self.log ? json::array({self.log->term, self.log->index}) : json()},
           {"cluster", self.cluster},
+          {"hosts", HostListOf(settings.etcd)},
           {"founding", self.founding},
           {"may_vote_empty", self.may_vote_empty},
           {"about_to_vote", self.about_to_vote}};
@@ -64,7 +67,8 @@ Task<> EtcdSurvey::Probe(size_t member) {
 Task<MemberView> EtcdSurvey::ViewOf(size_t member) {
   const HttpResponse response = co_await AskForMembers(member);
   const json reply = json::parse(response.body, nullptr, false);
-  if (reply.contains("log_end")) co_return WaitingView(reply);
+  const std::string hosts = HostListOf(settings_->etcd);
+  if (reply.contains("log_end")) co_return WaitingView(reply, hosts);
   const json listed = reply.is_array() ? reply : json::array();
   for (const json& each : listed) {
     if (each.value("isLearner", false)) learner_urls_.insert(PeerUrlOf(each));
@@ -74,7 +78,11 @@ Task<MemberView> EtcdSurvey::ViewOf(size_t member) {
   if (co_await EtcdMemberVotes(etcd_->gateway, client_url)) {
     view.state = MemberState::kInQuorum;
     // The first list may be from while etcd replayed its log, and found one member after another.
-    view.alone = json::parse((co_await AskForMembers(member)).body, nullptr, false).size() == 1;
+    const json members = json::parse((co_await AskForMembers(member)).body, nullptr, false);
+    const std::string theirs =
+        members.is_array() ? HostListOfMember(members, settings_->etcd[member]) : "";
+    // A cluster with several hosts never has fewer than two members.
+    view.other_hosts = members.size() == 1 || (!theirs.empty() && theirs != hosts);
     if (IsStranger(view, members_[self_])) view.restored = co_await HasRestored(client_url);
   }
   co_return view;

@@ -15,7 +15,7 @@
 namespace eshuf {
 
 // What a waiting launcher answers on its peer port, where etcd would list its members.
-nlohmann::json WaitingReply(const MemberView& self);
+nlohmann::json WaitingReply(const MemberView& self, const Settings& settings);
 
 class EtcdSurvey {
  public:

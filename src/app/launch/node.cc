@@ -7,6 +7,7 @@
 #include <map>
 
 #include "app/launch/children.h"
+#include "app/launch/etcd_hosts.h"
 #include "app/launch/etcd_stall.h"
 #include "app/launch/etcd_version.h"
 #include "app/launch/own_name.h"
@@ -87,7 +88,7 @@ bool HasMember(const LaunchFolder& folder, const std::optional<Settings>& stored
              folder.DataOf({Role::kEtcd, static_cast<uint32_t>(stored->named_host)}) / "data");
 }
 
-void Remember(const LaunchFolder& folder, const Settings& settings, const std::string& secret) {
+void Remember(const LaunchFolder& folder, const Settings& settings) {
   std::optional<Settings> stored = folder.FindSettings();
   if (stored && stored->local) {
     throw Error(ErrorKind::kConflict, "{} belongs to `eshuf cluster up`", folder.path().string());
@@ -102,7 +103,6 @@ void Remember(const LaunchFolder& folder, const Settings& settings, const std::s
   // Nothing is written on an ordinary restart, so that a node starts on a full disk. What an
   // earlier release did not store is no change.
   if (stored && folder.HasEarlierVersion()) stored->machine_is_given = settings.machine_is_given;
-  if (!stored || folder.ReadSecret() != secret) folder.WriteSecret(secret);
   if (settings != stored) folder.WriteSettings(settings);
   folder.RaiseSettings(settings);
 }
@@ -127,11 +127,21 @@ Task<> UntilNamed(Host& host, const NodeOptions& options, Settings& settings) {
   }
 }
 
+// A folder with a member keeps its list by Remember, and must outlast hosts that have a wrong one.
+Task<> CheckHosts(Host& host, const LaunchFolder& folder, Settings settings, std::string secret) {
+  bool has_member = true;
+  std::ignore = co_await Try(host.Offload([&] { has_member = HasMember(folder, settings); }));
+  if (has_member) co_return;
+  EtcdAccess etcd(host, secret, settings.etcd);
+  co_await RequireSameHosts(host, etcd, settings);
+}
+
 Task<> WatchEtcd(Host& host, const LaunchFolder& folder, Settings settings, std::string secret) {
   EtcdAccess etcd(host, secret, settings.etcd);
   EtcdStallWatch watch(host, folder, etcd);
   for (;; co_await host.Sleep(kNamesCheckInterval)) {
     std::ignore = co_await Try(watch.Look(settings, settings.named_host));
+    co_await CheckHosts(host, folder, settings, secret);
   }
 }
 
@@ -188,14 +198,14 @@ class Node {
   void Await(Task<> until) { host_->Run(Race(*host_, UntilInterrupted(), std::move(until))); }
 
   void RunProcesses(const Settings& settings, Task<> until) {
-    Remember(*folder_, settings, secret_);
+    Remember(*folder_, settings);
     host_->Log(
         "node_started", "{} workers of {} on machine {}, {}", settings.workers,
         FormatSize(settings.memory_bytes), settings.machine,
         settings.named_host >= 0
             ? "a coordinator and an etcd member"
             : "and no coordinator or etcd member while no name in --coordinators leads here");
-    Children children(*folder_, Children::Bond::kAttached);
+    Children children(*folder_, Children::Bond::kAttached, secret_);
     host_->Run(
         Race(*host_, UntilDrained(settings),
              Race(*host_, std::move(until), Supervise(*host_, children, settings.Processes()))));
@@ -239,6 +249,7 @@ void RunNode(const LaunchFolder& folder, const NodeOptions& options, const std::
   // The children of a node that was killed a moment ago may still hold their ports.
   if (const auto stored = folder.FindSettings(); stored && !stored->local) {
     host->Run(StopProcesses(*host, folder));
+    if (folder.HasEarlierVersion()) folder.RemoveLeftSecrets(options.secret_file);
     if (HasMember(folder, stored) && stored->etcd == settings.etcd && settings.named_host < 0) {
       SayReplaced(*host, *stored);
       node.Await(UntilNamed(*host, options, settings));
@@ -253,6 +264,7 @@ void RunNode(const LaunchFolder& folder, const NodeOptions& options, const std::
     }
     OwnName name(*host, folder, options, settings, secret);
     if (host->Run(name.LeadsHere(false)) != false) {
+      host->Run(CheckHosts(*host, folder, settings, secret));
       host->Run(CheckEtcdProgram(*host, folder, settings, secret));
       node.RunProcesses(settings, Race(*host, UntilNameLeads(true, *host, name),
                                        WatchEtcd(*host, folder, settings, secret)));

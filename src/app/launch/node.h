@@ -15,6 +15,7 @@ inline constexpr uint16_t kBasePortDefault = 7400;
 // Empty text stands for the default.
 struct NodeOptions {
   std::vector<std::string> coordinators;  // "HOST" or "HOST:PORT".
+  std::string secret_file;
   uint32_t workers = 1;
   std::optional<uint64_t> memory_bytes;
   uint32_t copies = kCopiesDefault;

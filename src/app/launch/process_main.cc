@@ -7,10 +7,12 @@
 
 #include <algorithm>
 #include <csignal>
+#include <cstdio>
 #include <utility>
 
 #include "app/launch/children.h"
 #include "app/launch/etcd_access.h"
+#include "app/launch/etcd_hosts.h"
 #include "app/launch/etcd_member.h"
 #include "app/launch/etcd_voters.h"
 #include "app/launch/machine.h"
@@ -55,6 +57,13 @@ struct Process {
 void DieWith(pid_t parent) {
   CHECK(prctl(PR_SET_PDEATHSIG, SIGKILL) == 0);
   if (getppid() != parent) throw Error(ErrorKind::kUnavailable, "its node has stopped");
+}
+
+// No program that this process starts inherits it.
+std::string TakeSecret() {
+  std::string secret = ReadSmallFile("/proc/self/fd/0");
+  if (freopen("/dev/null", "r", stdin) == nullptr) throw SystemError(errno, "/dev/null");
+  return secret;
 }
 
 // A sanitizer brings its own allocator.
@@ -102,6 +111,11 @@ Task<> UntilToldToStop(RealHost& host) {
 CertificateState CertificateOf(const Settings& settings) {
   if (settings.tls_key_file.empty()) return {};
   return InspectCertificate(ReadSmallFile(settings.tls_certificate_file), settings.advertised_host);
+}
+
+Task<> Work(Host& host, Disk& disk, Listener& rpc, Listener& http, WorkerOptions options) {
+  co_await AwaitOwnCluster(host, disk, options);
+  co_await RunWorker(host, disk, rpc, http, std::move(options));
 }
 
 void RunWorkerProcess(Process& process, const LaunchFolder& folder) {
@@ -166,7 +180,7 @@ void RunWorkerProcess(Process& process, const LaunchFolder& folder) {
     options.coordinators.push_back(AddressAt(base, kRpcPort));
   }
   const auto disk = OpenRealDisk(process.data, RoomForEtcd(process, folder));
-  host->Run(Race(*host, RunWorker(*host, *disk, *rpc, *http, options), UntilToldToStop(*host)));
+  host->Run(Race(*host, Work(*host, *disk, *rpc, *http, options), UntilToldToStop(*host)));
 }
 
 void RunCoordinatorProcess(Process& process) {
@@ -195,6 +209,7 @@ void RunCoordinatorProcess(Process& process) {
   TaskGroup tasks(*host);
   tasks.Spawn(RunCoordinator(*host, meta, *disk, *rpc, *http, options));
   tasks.Spawn(PromoteEtcdLearners(*host, etcd.gateway));
+  tasks.Spawn(KeepRemovingUnlistedMembers(*host, etcd.gateway, settings.etcd));
   tasks.Spawn(KeepClearingSpaceAlarms(*host, etcd.gateway));
   tasks.Spawn(KeepRemovingDamagedMembers(*host, etcd.gateway));
   tasks.Spawn(UntilToldToStop(*host));
@@ -231,7 +246,7 @@ void RunProcess(const LaunchFolder& folder, ProcessId process, pid_t parent) {
   if (!lock) throw Error(ErrorKind::kConflict, "{} is running already", process.Name());
   const Settings settings = folder.ReadSettings();
   Process self{.settings = settings,
-               .secret = folder.ReadSecret(),
+               .secret = TakeSecret(),
                .index = process.index,
                .name = settings.name_prefix + process.Name(),
                .data = folder.DataOf(process),

@@ -1,6 +1,7 @@
 #include "app/launch/settings.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <array>
@@ -154,6 +155,20 @@ void LaunchFolder::WriteSecret(std::string_view secret) const {
   WritePrivateFile(path_ / kSecretFile, secret);
 }
 
+void LaunchFolder::RemoveLeftSecrets(const fs::path& secret_file) const {
+  std::vector<fs::path> files{path_ / kSecretFile};
+  for (const fs::directory_entry& entry : fs::directory_iterator(path_)) {
+    if (entry.path().filename().string().starts_with(NameOf(Role::kEtcd))) {
+      files.push_back(entry.path() / kEtcdKeyFile);
+    }
+  }
+  std::error_code ignored;
+  for (const fs::path& file : files) {
+    if (!fs::equivalent(file, secret_file, ignored)) fs::remove(file, ignored);
+    fs::remove(file.string() + ".new", ignored);
+  }
+}
+
 fs::path LaunchFolder::DataOf(ProcessId process) const { return path_ / process.Name(); }
 
 fs::path LaunchFolder::LogOf(ProcessId process) const {
@@ -175,6 +190,14 @@ void WritePrivateFile(const fs::path& path, std::string_view bytes) {
   file->Sync();
   disk->Rename(draft, path.filename());
   disk->SyncFolder("");
+}
+
+Descriptor MemoryFile(std::string_view bytes) {
+  Descriptor file(memfd_create("eshuf", 0), "a file in memory");
+  if (std::cmp_not_equal(write(file.get(), bytes.data(), bytes.size()), bytes.size())) {
+    throw SystemError(errno, "a file in memory");
+  }
+  return file;
 }
 
 std::string ReadSmallFile(const fs::path& path) {

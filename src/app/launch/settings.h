@@ -9,12 +9,17 @@
 #include <string_view>
 #include <vector>
 
+#include "runtime/io/descriptor.h"
+
 namespace eshuf {
 
 inline constexpr uint32_t kCopiesDefault = 2;
 
 // The lock of the one command that may start or stop a folder's processes.
 inline constexpr std::string_view kLauncherLock = "launcher";
+
+// In the folder of an etcd member of a local cluster.
+inline constexpr std::string_view kEtcdKeyFile = "key.pem";
 
 enum class Role : uint8_t { kEtcd, kCoordinator, kWorker };
 
@@ -81,8 +86,13 @@ class LaunchFolder {
   // As release 0.2.0 left it, or else as it was when the folder was made.
   [[nodiscard]] std::optional<std::string> FirstNamePrefix() const;
 
+  // Only a local cluster keeps its secret here.
   [[nodiscard]] std::string ReadSecret() const;
   void WriteSecret(std::string_view secret) const;
+
+  // Deletes the secret and etcd's keys that 0.5.0 and earlier kept in a node's folder, unless the
+  // disk takes no writes. The operator's own `secret_file` stays, wherever it is.
+  void RemoveLeftSecrets(const std::filesystem::path& secret_file) const;
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] std::filesystem::path DataOf(ProcessId process) const;
@@ -98,6 +108,9 @@ void MakeFolderDurably(const std::filesystem::path& path);
 
 // Replaces the file, whole and durably, by one that only its owner can read.
 void WritePrivateFile(const std::filesystem::path& path, std::string_view bytes);
+
+// A file that is on no disk. A program that this process executes inherits it.
+Descriptor MemoryFile(std::string_view bytes);
 
 std::string ReadSmallFile(const std::filesystem::path& path);  // It may be a pipe.
 

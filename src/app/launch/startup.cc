@@ -39,7 +39,7 @@ class Startup {
         etcd_(host, folder.ReadSecret(), settings_.etcd),
         stalls_(host, folder, etcd_),
         next_look_(host.Now() + kStallLookPause),
-        children_(folder, Children::Bond::kDetached) {}
+        children_(folder, Children::Bond::kDetached, folder.ReadSecret()) {}
 
   Task<> Run() {
     co_await AwaitPorts();

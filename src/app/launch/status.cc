@@ -64,9 +64,10 @@ ordered_json DescribeProcesses(const LaunchFolder& folder) {
   const Settings settings = folder.ReadSettings();
   ordered_json status{{"url", settings.UrlOf(settings.coordinators.front())},
                       {"urls", ordered_json::array()},
-                      {"token", AdminToken(folder.ReadSecret())},
+                      {"token", nullptr},
                       {"memory_bytes", settings.memory_bytes},
                       {"copies", settings.copies}};
+  if (settings.local) status["token"] = AdminToken(folder.ReadSecret());
   for (const std::string& base : settings.coordinators) {
     status["urls"].push_back(settings.UrlOf(base));
   }

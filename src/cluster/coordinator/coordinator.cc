@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "cluster/coordinator/api/changes.h"
+#include "cluster/coordinator/api/cluster_identity.h"
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/cleanup/chores.h"
 #include "cluster/coordinator/context/context.h"
@@ -44,9 +45,11 @@ Task<HttpResponse> Readiness(CoordinatorContext& coordinator, const Presence& pr
   co_return co_await Health(coordinator, call);
 }
 
-Task<> Respond(Router& router, const Board& board, const HttpRequest& request, HttpReply& reply) {
+Task<> Respond(Router& router, const Board& board, ClusterIdentity& identity,
+               const HttpRequest& request, HttpReply& reply) {
   Router::Place place;
   HttpResponse response = co_await router.Answer(request, place);
+  if (request.method != "GET" && response.status < 300) co_await identity.AfterChange();
   // So that a client that knows only this coordinator can outlive it.
   if (response.status == 200 && request.path.starts_with("/v1/")) {
     response.headers[kProtocolHeader] = std::to_string(kProtocolVersion);
@@ -59,11 +62,11 @@ Task<> Respond(Router& router, const Board& board, const HttpRequest& request, H
 }
 
 // Tasks start in order, so by the time this one does, all routes and handlers have been added.
-Task<> Listen(CoordinatorContext& coordinator, const Board& board, Listener& rpc_listener,
-              Listener& http_listener) {
+Task<> Listen(CoordinatorContext& coordinator, const Board& board, ClusterIdentity& identity,
+              Listener& rpc_listener, Listener& http_listener) {
   Router& router = coordinator.router;
-  const auto respond = [&router, &board](const HttpRequest& request, HttpReply& reply) {
-    return Respond(router, board, request, reply);
+  const auto respond = [&router, &board, &identity](const HttpRequest& request, HttpReply& reply) {
+    return Respond(router, board, identity, request, reply);
   };
   return Race(coordinator.host, coordinator.server.Serve(rpc_listener),
               ServeHttp(coordinator.host, http_listener, respond, kHttpLimits));
@@ -91,6 +94,7 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Disk& disk, Listener& rpc_lis
                 std::min(kOpenRequestsMax, OpenRequestsMax(host.network())));
   CoordinatorContext coordinator{host,   disk,       fleet,  catalog,  documents,
                                  server, gatekeeper, router, counters, std::move(options)};
+  ClusterIdentity identity(coordinator);
   Board board(host, meta, roster);
   const HostAndPort api{SplitAddress(coordinator.options.address).host,
                         SplitAddress(http_listener.address()).port};
@@ -110,6 +114,7 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Disk& disk, Listener& rpc_lis
   AddOrphanRoutes(coordinator);
 
   TaskGroup services(host);
+  services.Spawn(identity.Run());
   services.Spawn(roster.Run());
   services.Spawn(ServeMembership(coordinator));
   services.Spawn(ServeNotices(coordinator));
@@ -130,7 +135,7 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Disk& disk, Listener& rpc_lis
   services.Spawn(RunJanitor(coordinator, board, presence));
   // Declared last, so that requests are cancelled before the services that they use.
   TaskGroup listening(host);
-  listening.Spawn(Listen(coordinator, board, rpc_listener, http_listener));
+  listening.Spawn(Listen(coordinator, board, identity, rpc_listener, http_listener));
   co_await Race(host, services.Join(), listening.Join());
 }
 

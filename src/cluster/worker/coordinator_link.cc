@@ -39,10 +39,12 @@ Task<> CoordinatorLink::SendHeartbeatsTo(size_t index,
     heartbeat.set_is_twin(is_twin_);
     Result<pb::HeartbeatReply> reply =
         co_await Try(rpc_->Ask<pb::HeartbeatReply>(peers_[index], heartbeat, 3s));
+    if (reply.Is(ErrorKind::kConflict)) throw Error(reply.error());
     if (reply.ok() && !reply.value().refusal().empty()) {
       is_twin_ |= reply.value().is_twin();
       if (refusing_.insert(index).second) host.Log("worker_refused", "{}", reply.value().refusal());
     } else if (reply.ok()) {
+      on_cluster_(reply.value().cluster());
       refusing_.erase(index);
       heard_at_[index] = host.Now();
       score_.RaiseTo(reply.value().score(), host.Now());

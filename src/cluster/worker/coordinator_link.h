@@ -38,8 +38,12 @@ class CoordinatorLink {
     }
   }
 
-  // Tells every coordinator what `describe` returns, until cancelled.
+  // Tells every coordinator what `describe` returns, until cancelled. Throws kConflict if one is of
+  // another cluster.
   Task<> SendHeartbeats(std::function<pb::Heartbeat()> describe);
+
+  // It is given the cluster's id from each answer to a heartbeat.
+  void set_on_cluster(std::function<void(uint64_t)> learn) { on_cluster_ = std::move(learn); }
 
   // Whether a coordinator takes another process for this worker. Its folder is then a copy, and
   // nothing that the cluster says is about that.
@@ -65,6 +69,7 @@ class CoordinatorLink {
 
   RpcClient* rpc_;
   std::vector<pb::Peer> peers_;
+  std::function<void(uint64_t)> on_cluster_ = [](uint64_t /*cluster*/) {};
   size_t favourite_;
   std::vector<Instant> heard_at_;
   std::set<size_t> refusing_;

@@ -6,6 +6,7 @@
 #include "cluster/protocol/echo.pb.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/timing.h"
+#include "cluster/store/folder_identity.h"
 #include "cluster/worker/context.h"
 #include "cluster/worker/services.h"
 #include "runtime/base/bytes.h"
@@ -171,6 +172,7 @@ struct EchoService {
 
 Task<> RunWorker(Host& host, Disk& disk, Listener& rpc_listener, Listener& http_listener,
                  WorkerOptions options) {
+  FolderIdentity folder(host, disk, options.name, MarksOf(options.secret, options.coordinators));
   bool folder_is_new = false;
   const WorkerId id = IdentityOf(host, disk, options.address, folder_is_new);
   const uint64_t incarnation = host.Random();
@@ -185,6 +187,8 @@ Task<> RunWorker(Host& host, Disk& disk, Listener& rpc_listener, Listener& http_
   CoordinatorLink coordinators(rpc, options.coordinators);
   RpcServer server(host, options.secret, id, [&] { return coordinators.UnixSeconds(); });
   server.set_packer(rpc.packer());
+  coordinators.set_on_cluster(std::bind_front(&FolderIdentity::Learn, &folder));
+  server.Handle(folder, &FolderIdentity::Adopt);
   EchoService echo{&host};
   server.Handle(echo, &EchoService::Answer);
   WorkerCounters counters{.disk_space = disk.Space()};
@@ -209,6 +213,7 @@ Task<> RunWorker(Host& host, Disk& disk, Listener& rpc_listener, Listener& http_
   Duration disk_silence{};
   // Tasks are cancelled in reverse, so calls in progress end before the services that they use.
   TaskGroup services(host);
+  services.Spawn(folder.KeepStored());
   services.Spawn(ServeBlobs(worker));
   services.Spawn(ServeStock(worker));
   services.Spawn(ServeExchange(worker));
@@ -223,6 +228,8 @@ Task<> RunWorker(Host& host, Disk& disk, Listener& rpc_listener, Listener& http_
   services.Spawn(server.Serve(rpc_listener));
   services.Spawn(coordinators.SendHeartbeats([&] {
     pb::Heartbeat heartbeat = Describe(worker, options, disk_silence);
+    *heartbeat.mutable_claim() = folder.claim();
+    heartbeat.mutable_claim()->set_is_new(folder_is_new);
     heartbeat.set_folder_is_new(folder_is_new);
     return heartbeat;
   }));

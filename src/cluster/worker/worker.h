@@ -33,7 +33,12 @@ struct WorkerOptions {
   std::function<void(pb::Heartbeat&)> report_usage;
 };
 
-// Runs until cancelled. Stopping it at any moment loses nothing that it has confirmed.
+// Returns once the worker may run on this folder, which it only lists. Throws kConflict if the
+// folder belongs to another cluster.
+Task<> AwaitOwnCluster(Host& host, Disk& disk, WorkerOptions options);
+
+// Runs until cancelled. Stopping it at any moment loses nothing that it has confirmed. Throws as
+// AwaitOwnCluster does if the coordinators become another cluster's.
 Task<> RunWorker(Host& host, Disk& disk, Listener& rpc_listener, Listener& http_listener,
                  WorkerOptions options);
 

@@ -8,6 +8,7 @@
 #include <optional>
 #include <set>
 
+#include "cluster/coordinator/api/cluster_identity.h"
 #include "cluster/coordinator/api/lost_metadata.h"
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/grants.h"
@@ -147,6 +148,7 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator,
   CheckFields(body, {"sha256", "entries", "machines", "recounted", "first", "last", "afresh"});
   if (body.value("afresh", false)) {
     CheckFields(body, {"afresh"});
+    co_await RequireOneCluster(coordinator, nullptr);
     co_await BeginAfresh(coordinator, call.actor());
     co_return JsonResponse({{"entries", 0}});
   }
@@ -165,6 +167,7 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator,
     }
     step.entries.push_back(std::move(put));
   }
+  if (step.first) co_await RequireOneCluster(coordinator, &step.entries);
   const size_t count = step.entries.size();
   // It may have been ended since, and would keep its worker from draining at a notice.
   std::erase_if(step.entries,

@@ -61,6 +61,7 @@ class Look {
       if (!has_metadata_ && each["state"] == "ready") each["state"] = "not ready";
     }
     Workers();
+    Folders();
     Racks();
     Machines();
     ProblemWith("processes whose TLS certificate has expired; renew it and restart them", expired_);
@@ -86,14 +87,15 @@ class Look {
 
   Task<> Metadata() {
     const std::vector<MetaMember> members = co_await coordinator_->catalog.meta.Members();
-    const bool quorum =
-        2 * std::ranges::count_if(members, &MetaMember::votes) > std::ssize(members);
+    const bool quorum = 2 * std::ranges::count_if(members, &MetaMember::votes) >
+                        std::ranges::count(members, false, &MetaMember::unlisted);
     const bool full = std::ranges::any_of(members, &MetaMember::full);
     if (!quorum) Problem("etcd has no quorum, so no job can start, commit or be opened");
     if (full) Problem("etcd is out of space, and refuses writes");
     json listed = json::array();
     for (const MetaMember& member : members) {
       const char* state = member.version.empty() ? "down" : "without a vote";
+      if (member.unlisted) state = "not in --coordinators";
       if (!member.votes) Problem("etcd member {} is {}", member.address, state);
       listed.push_back({{"address", member.address},
                         {"state", member.votes ? "voting" : state},
@@ -215,6 +217,19 @@ class Look {
     ProblemWith("refused workers; stop them, or give each node its own --advertise or --port",
                 namesakes);
     ProblemWith("refused workers, whose folders are copies and must be emptied", twins);
+  }
+
+  void Folders() {
+    const FolderCheck& folders = coordinator_->fleet.roster.folders();
+    const uint64_t id = folders.own().id;
+    health_["cluster"] = id == 0 ? json() : json(IdText(id));
+    if (const auto refused = folders.Refused(); !refused.empty()) {
+      Problem("refused folders, which belong to another cluster: {}", DescribeClaims(refused));
+    }
+    if (id == 0 && folders.own().metadata != OwnCluster::Metadata::kUnread && folders.AnyClaim()) {
+      Problem("the metadata names no cluster, but folders belong to {}. Stop any that were lent",
+              DescribeClaims(folders.Claims()));
+    }
   }
 
   // Whoever gave one host several machine names expects more copies than it can keep.

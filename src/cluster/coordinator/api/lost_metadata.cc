@@ -24,7 +24,8 @@ Task<bool> IsMetadataLost(CoordinatorContext& coordinator) {
   MetaStore& meta = coordinator.catalog.meta;
   if (co_await IsInUse(meta)) co_return false;
   LossWatch watch;  // For the disks of 0.4.0 and earlier, which have no list.
-  if (!co_await AnyDiskHasList(coordinator) && co_await watch.CountForgotten(coordinator) == 0) {
+  if (!co_await AnyDiskHasList(coordinator) && !coordinator.fleet.roster.folders().AnyClaim() &&
+      co_await watch.CountForgotten(coordinator) == 0) {
     co_return false;
   }
   co_return !co_await IsInUse(meta);  // Its first use may have begun meanwhile.

@@ -24,7 +24,8 @@ constexpr int kUsualStage = 2;
 constexpr int kIssuersStage = 4;
 
 // The prefixes that are not of the usual stage. The workers are asked about all that follows them.
-constexpr std::array<std::pair<std::string_view, int>, 13> kStages{{
+constexpr std::array<std::pair<std::string_view, int>, 14> kStages{{
+    {keys::kCluster, -1},
     {keys::kWorkersAtBackup, -1},
     {keys::kLive, 0},
     {keys::kUses, 0},

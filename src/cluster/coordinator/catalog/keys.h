@@ -10,6 +10,7 @@
 namespace eshuf::keys {
 
 inline constexpr std::string_view kAll = "catalog/";
+inline constexpr std::string_view kCluster = "catalog/cluster";  // Its id
 
 // All that a Census needs is under one prefix, so that one listing shows it at one moment.
 inline constexpr std::string_view kOwners = "catalog/owner/";

@@ -45,6 +45,7 @@ Roster::Roster(Host& host, RpcServer& server)
 }
 
 Task<pb::HeartbeatReply> Roster::Hear(const pb::Heartbeat& heartbeat) {
+  folders_.Require(heartbeat.claim());
   const WorkerId id(heartbeat.peer().id());
   if (auto refusal = twins_.Refusal(heartbeat, Find(id), members_, ticks_ * kReviewInterval)) {
     headcount_.reset();
@@ -125,6 +126,7 @@ void Roster::Admit(const Member& member, bool moves) {
 pb::HeartbeatReply Roster::ReplyTo(const Member& member) {
   pb::HeartbeatReply reply;
   reply.set_unix_seconds(clock_.IfKnown().value_or(0));
+  reply.set_cluster(folders_.own().id);
   reply.set_make_way(host_->Now() < make_way_until_);
   if (room_kept_) {
     const auto disk_bytes = static_cast<double>(member.heartbeat.disk_total_bytes());

@@ -12,6 +12,7 @@
 
 #include "cluster/coordinator/membership/cluster_clock.h"
 #include "cluster/coordinator/membership/disks.h"
+#include "cluster/coordinator/membership/folder_check.h"
 #include "cluster/coordinator/membership/headcount.h"
 #include "cluster/coordinator/membership/member.h"
 #include "cluster/coordinator/membership/twins.h"
@@ -61,6 +62,9 @@ class Roster {
 
   // Whether the cluster may have a worker that takes data, and of whose disk nothing is known.
   [[nodiscard]] bool HasUnheard() const;
+
+  FolderCheck& folders() { return folders_; }
+  [[nodiscard]] const FolderCheck& folders() const { return folders_; }
 
   // Those that are being refused, by their incarnations.
   [[nodiscard]] const std::map<uint64_t, Twin>& twins() const { return twins_.all(); }
@@ -201,6 +205,7 @@ class Roster {
   Members unheard_;                                           // Known only from the register.
   WorkerList listed_;  // With the arrivals since it was read.
   bool awaits_register_ = false;
+  FolderCheck folders_{*host_};
   Twins twins_;
   Norm norm_;
   Norm norm_for_jobs_;

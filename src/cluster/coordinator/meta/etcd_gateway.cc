@@ -254,6 +254,7 @@ Task<> EtcdGateway::Examine(MetaMember& member) {
   Result<json> status =
       co_await Try(Ask(member.address, "maintenance/status", json::object(), kEtcdProbePatience));
   if (!status.ok()) co_return;
+  member.cluster = status.value()["header"].value("cluster_id", "");
   member.bytes = EtcdNumber(status.value(), "dbSize");
   member.bytes_in_use = EtcdNumber(status.value(), "dbSizeInUse");
   member.full = lacks_room_ || status.value()["errors"].dump().find("NOSPACE") != std::string::npos;

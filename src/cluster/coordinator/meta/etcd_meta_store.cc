@@ -6,6 +6,7 @@
 #include <string_view>
 #include <utility>
 
+#include "cluster/coordinator/meta/etcd_timing.h"
 #include "runtime/base/base64.h"
 
 namespace eshuf {
@@ -37,6 +38,31 @@ json RequestOf(const MetaTransaction& transaction) {
     changes.push_back({{"request_delete_range", {{"key", Base64(key)}}}});
   }
   return {{"compare", std::move(conditions)}, {"success", std::move(changes)}};
+}
+
+// A member with other hosts may have a quorum of its own. Returns one of the largest cluster.
+std::optional<std::string> DiscountStrangers(std::vector<MetaMember>& members) {
+  const auto company = [&](const MetaMember& one) {
+    return one.cluster.empty() ? 0 : std::ranges::count(members, one.cluster, &MetaMember::cluster);
+  };
+  const MetaMember ours = std::ranges::max(members, {}, company);
+  if (ours.cluster.empty()) return std::nullopt;
+  for (MetaMember& member : members) {
+    if (!member.cluster.empty() && member.cluster != ours.cluster) member.votes = false;
+  }
+  return ours.address;
+}
+
+// A member has no client URL until it has run.
+void AddUnlistedVoters(const json& real, std::vector<MetaMember>& members) {
+  const bool too_many = real.size() > members.size();
+  for (const json& member : real) {
+    const bool has_run = member.contains("clientURLs");
+    const std::string address = member.at(has_run ? "clientURLs" : "peerURLs").at(0);
+    if (member.value("isLearner", false) || (!has_run && !too_many)) continue;
+    if (std::ranges::count(members, address, &MetaMember::address) > 0) continue;
+    members.push_back({.address = address, .unlisted = true});
+  }
 }
 
 }  // namespace
@@ -122,7 +148,15 @@ Task<MetaListing> EtcdMetaStore::ListSpans(std::vector<KeySpan>& spans, int64_t 
   co_return listing;
 }
 
-Task<std::vector<MetaMember>> EtcdMetaStore::Members() { return etcd_->Survey(); }
+Task<std::vector<MetaMember>> EtcdMetaStore::Members() {
+  std::vector<MetaMember> members = co_await etcd_->Survey();
+  if (const std::optional<std::string> voter = DiscountStrangers(members)) {
+    Result<json> real =
+        co_await Try(etcd_->Ask(*voter, "cluster/member/list", json::object(), kEtcdProbePatience));
+    if (real.ok()) AddUnlistedVoters(real.value()["members"], members);
+  }
+  co_return members;
+}
 
 Task<std::optional<int64_t>> EtcdMetaStore::Commit(MetaTransaction transaction) {
   transaction.CheckLimits();

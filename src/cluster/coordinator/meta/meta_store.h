@@ -46,6 +46,8 @@ struct MetaMember {
   bool full = false;    // The store refuses writes for lack of space.
   uint64_t bytes = 0;   // Of its file.
   uint64_t bytes_in_use = 0;
+  std::string cluster;    // The store's own id for the cluster in which it votes.
+  bool unlisted = false;  // It is a voter that the coordinator was not told of, and is not asked.
 };
 
 // Applies all its changes if all its conditions hold, and otherwise none.

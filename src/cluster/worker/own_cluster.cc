@@ -1,0 +1,45 @@
+// Keeps a worker away from its folder until a coordinator has said that it is of their cluster.
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "cluster/protocol/limits.h"
+#include "cluster/store/folder_identity.h"
+#include "cluster/worker/worker.h"
+#include "runtime/base/task_group.h"
+#include "runtime/io/backoff.h"
+#include "runtime/net/rpc.h"
+
+namespace eshuf {
+namespace {
+
+constexpr Duration kPatience = 3s;
+
+Task<> AskUntilAnswered(RpcClient& rpc, std::string address, pb::FolderClaim claim) {
+  pb::Peer peer;
+  peer.set_address(std::move(address));
+  Backoff pauses(20ms, kHeartbeatInterval / 2);
+  for (std::string failing;; co_await rpc.host().Sleep(pauses.Next())) {
+    const auto answer = co_await Try(rpc.Ask<pb::ClusterId>(peer, claim, kPatience));
+    if (answer.ok()) co_return;
+    if (answer.Is(ErrorKind::kConflict)) throw Error(answer.error());
+    if (std::exchange(failing, answer.error().what()) != answer.error().what()) {
+      rpc.host().Log("coordinator_unreachable", "{}: {}", peer.address(), failing);
+    }
+  }
+}
+
+}  // namespace
+
+Task<> AwaitOwnCluster(Host& host, Disk& disk, WorkerOptions options) {
+  const FolderIdentity folder(host, disk, options.name, pb::ClusterMarks());
+  if (folder.claim().cluster() == 0) co_return;
+  RpcClient rpc(host, MakeClusterPass(options.secret), options.address, 1);
+  TaskGroup asking(host);
+  for (const std::string& address : options.coordinators) {
+    asking.Spawn(AskUntilAnswered(rpc, address, folder.claim()));
+  }
+  co_await asking.JoinAny();
+}
+
+}  // namespace eshuf
