@@ -148,7 +148,7 @@ Task<> Cluster::Work(size_t machine, Server& server, Listener& rpc, Listener& ht
     server.Id();
     heartbeat.set_version(ESHUF_VERSION);
   };
-  co_await AwaitOwnCluster(server.process, server.disk, options);
+  co_await AwaitOwnCluster(server.process, server.disk, http, options);
   server.disk.started = world.now();
   co_await RunWorker(server.process, server.disk, rpc, http, std::move(options));
 }

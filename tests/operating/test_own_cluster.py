@@ -1,6 +1,7 @@
 """A folder knows its cluster, and holds nothing that opens it. So do the metadata hosts."""
 
 import contextlib
+import http.client
 import json
 import shutil
 import signal
@@ -9,7 +10,7 @@ import pytest
 from nodes import Nodes, assert_epoch, commit_epoch, etcd_call, voters
 from restoring import lose_metadata
 
-from harness import logged, wait_until
+from harness import PATIENCE_S, logged, wait_until
 from stored_cluster import FOLDER
 
 
@@ -139,6 +140,23 @@ def test_folders_take_an_id_at_the_upgrade_and_keep_it_through_a_loss(stored, tm
     stored.run("restore", "--afresh" if afresh else tmp_path / "backup.json")
     wait_until(lambda: ids_in(stored.folder) == [own] * 5, "all folders have the same id again")
     assert not logged(stored.folder, "worker_refused")
+
+
+def test_a_worker_that_waits_for_a_coordinator_is_alive_but_not_ready(start):
+    def status_of(path):
+        connection = http.client.HTTPConnection(nodes.host(1), 7405, timeout=PATIENCE_S)
+        with contextlib.closing(connection), contextlib.suppress(ConnectionError):
+            connection.request("GET", path)
+            return connection.getresponse().status
+
+    nodes = start("ours", 2)
+    nodes.run("team", "add", "first")
+    halt(nodes, 0, 1)
+    nodes.launch(1)
+    wait_until(lambda: status_of("/healthz") == 200, "it is alive")
+    assert status_of("/readyz") == 503
+    nodes.launch(0)
+    nodes.await_workers(2)
 
 
 def test_a_cluster_keeps_its_folders_under_a_new_secret(start):

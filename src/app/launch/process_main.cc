@@ -114,7 +114,7 @@ CertificateState CertificateOf(const Settings& settings) {
 }
 
 Task<> Work(Host& host, Disk& disk, Listener& rpc, Listener& http, WorkerOptions options) {
-  co_await AwaitOwnCluster(host, disk, options);
+  co_await AwaitOwnCluster(host, disk, http, options);
   co_await RunWorker(host, disk, rpc, http, std::move(options));
 }
 

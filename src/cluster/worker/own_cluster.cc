@@ -1,5 +1,4 @@
 // Keeps a worker away from its folder until a coordinator has said that it is of their cluster.
-#include <optional>
 #include <string>
 #include <utility>
 
@@ -8,12 +7,14 @@
 #include "cluster/worker/worker.h"
 #include "runtime/base/task_group.h"
 #include "runtime/io/backoff.h"
+#include "runtime/net/http_server.h"
 #include "runtime/net/rpc.h"
 
 namespace eshuf {
 namespace {
 
 constexpr Duration kPatience = 3s;
+constexpr size_t kProbesMax = 16;
 
 Task<> AskUntilAnswered(RpcClient& rpc, std::string address, pb::FolderClaim claim) {
   pb::Peer peer;
@@ -29,13 +30,20 @@ Task<> AskUntilAnswered(RpcClient& rpc, std::string address, pb::FolderClaim cla
   }
 }
 
+// A probe must not take a worker that waits for one that hangs.
+Task<> AnswerMeanwhile(const HttpRequest& request, HttpReply& reply) {
+  if (request.path == "/healthz") co_return co_await reply.Send({.body = "ok\n"});
+  throw Error(ErrorKind::kUnavailable, "this worker waits for a coordinator of its cluster");
+}
+
 }  // namespace
 
-Task<> AwaitOwnCluster(Host& host, Disk& disk, WorkerOptions options) {
+Task<> AwaitOwnCluster(Host& host, Disk& disk, Listener& http_listener, WorkerOptions options) {
   const FolderIdentity folder(host, disk, options.name, pb::ClusterMarks());
   if (folder.claim().cluster() == 0) co_return;
   RpcClient rpc(host, MakeClusterPass(options.secret), options.address, 1);
   TaskGroup asking(host);
+  asking.Spawn(ServeHttp(host, http_listener, AnswerMeanwhile, {.connections_max = kProbesMax}));
   for (const std::string& address : options.coordinators) {
     asking.Spawn(AskUntilAnswered(rpc, address, folder.claim()));
   }

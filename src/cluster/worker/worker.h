@@ -35,7 +35,7 @@ struct WorkerOptions {
 
 // Returns once the worker may run on this folder, which it only lists. Throws kConflict if the
 // folder belongs to another cluster.
-Task<> AwaitOwnCluster(Host& host, Disk& disk, WorkerOptions options);
+Task<> AwaitOwnCluster(Host& host, Disk& disk, Listener& http_listener, WorkerOptions options);
 
 // Runs until cancelled. Stopping it at any moment loses nothing that it has confirmed. Throws as
 // AwaitOwnCluster does if the coordinators become another cluster's.
