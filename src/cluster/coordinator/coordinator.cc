@@ -49,7 +49,7 @@ Task<> Respond(Router& router, const Board& board, ClusterIdentity& identity,
                const HttpRequest& request, HttpReply& reply) {
   Router::Place place;
   HttpResponse response = co_await router.Answer(request, place);
-  if (request.method != "GET" && response.status < 300) co_await identity.AfterChange();
+  if (MayBeFirstUse(request) && response.status < 300) co_await identity.AfterChange();
   // So that a client that knows only this coordinator can outlive it.
   if (response.status == 200 && request.path.starts_with("/v1/")) {
     response.headers[kProtocolHeader] = std::to_string(kProtocolVersion);

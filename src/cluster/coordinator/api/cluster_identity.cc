@@ -124,6 +124,12 @@ Task<> ClusterIdentity::TellWorkers() {
   co_await calls.Join();
 }
 
+bool MayBeFirstUse(const HttpRequest& request) {
+  const std::string& path = request.path;
+  return request.method == "POST" &&
+         (path == "/v1/uploads" || path == "/v1/teams" || path == "/v1/restore");
+}
+
 Task<> RequireOneCluster(CoordinatorContext& coordinator, const BackupEntries* first) {
   std::optional<uint64_t> of_backup;
   if (first != nullptr) {

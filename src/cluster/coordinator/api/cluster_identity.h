@@ -33,6 +33,8 @@ class ClusterIdentity {
   Semaphore reading_{1};  // So that no answer replaces a later one.
 };
 
+bool MayBeFirstUse(const HttpRequest& request);
+
 // Throws kConflict if the restore would mix two clusters. `first` has the first entries of its
 // backup, and is null for a restore afresh.
 Task<> RequireOneCluster(CoordinatorContext& coordinator, const BackupEntries* first);
