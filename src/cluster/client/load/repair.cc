@@ -128,8 +128,9 @@ Task<pb::RepairReply> PartRepair::Record() {
   }
 }
 
+// The healer sees these blocks, and may have moved a copy whose receipt is still fresh.
 Task<> PartRepair::ReplaceCopies(pb::LoadedBlock& loaded) {
-  co_await part_->sender.RenewReceipts(loaded);
+  co_await part_->sender.RenewReceipts(loaded, /*also_fresh=*/true);
   co_await part_->sender.Replicate(loaded);
 }
 

@@ -160,10 +160,11 @@ Task<> BlockSender::TryToReplicate(pb::LoadedBlock& loaded) {
   }
 }
 
-Task<> BlockSender::RenewReceipts(pb::LoadedBlock& loaded) {
+Task<> BlockSender::RenewReceipts(pb::LoadedBlock& loaded, bool also_fresh) {
+  const Placer& placer = session_->placer();
   for (int index = 0; index < loaded.receipts_size(); ++index) {
-    if (!session_->placer().IsStale(loaded, index)) continue;
     const WorkerId holder(loaded.block().blob().holders(index));
+    if (!(also_fresh ? placer.IsOffered(holder) : placer.IsStale(loaded, index))) continue;
     pb::Receipt receipt;
     if ((co_await Try(Call(holder, loaded.block(), {}, kCallPatience, receipt))).ok())
       loaded.set_receipts(index, receipt.signature());

@@ -80,8 +80,9 @@ class BlockSender {
   // The next two are for a load that will try again. They keep what they achieve, and give up soon.
   Task<> TryToReplicate(pb::LoadedBlock& loaded);
 
-  // Has each stale holder check its copy, fetch it again if need be, and sign for it.
-  Task<> RenewReceipts(pb::LoadedBlock& loaded);
+  // Has each stale holder check its copy, fetch it again if need be, and sign for it. With
+  // `also_fresh`, each other holder that takes data does so too.
+  Task<> RenewReceipts(pb::LoadedBlock& loaded, bool also_fresh = false);
 
   [[nodiscard]] bool LacksCopies(const pb::Blob& blob) const;
   [[nodiscard]] bool IsStoring(const pb::LoadedBlock& loaded) const {
