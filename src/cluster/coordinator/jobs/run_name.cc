@@ -32,7 +32,7 @@ std::vector<std::string> RepeatsIn(const Recipe& recipe) {
 std::optional<std::string> RunField(const nlohmann::json& body) {
   const nlohmann::json run = body.value("run", nlohmann::json());
   if (run.is_null()) return std::nullopt;
-  const std::string name = run.is_string() ? run : "";
+  std::string name = run.is_string() ? run : "";
   const auto is_control = [](unsigned char c) { return c < ' ' || c == 0x7f; };
   if (name.empty() || name.size() > kRunBytesMax || std::ranges::any_of(name, is_control)) {
     throw Error(ErrorKind::kInvalid, "a run's name is one line of text, of 1 to {} bytes",
