@@ -116,3 +116,9 @@ def test_a_dry_run_names_the_epochs_that_it_would_replace(client):
         ([], [jobs[1].name]),
         ([jobs[0].name], []),
     ]
+
+
+def test_a_default_name_is_the_same_in_every_release(team, client):
+    """Stored jobs have it, and their runs must find them after an upgrade."""
+    for spelling in "web", f"{team.name}/web":
+        assert client.dry_run(spelling, seed=1)["run"] == "auto:bede83750bf76079"
