@@ -43,7 +43,7 @@ def holdout_draws(records, holdout_by):
     if holdout_by == "position":
         return draws("eshuf-holdout-1", range(len(records)))
     label = "eshuf-holdout-2"
-    if holdout_by.startswith("column:"):
+    if holdout_by and holdout_by.startswith("column:"):
         label, name = "eshuf-holdout-3", holdout_by.removeprefix("column:")
         records = [str(json.loads(each)[name]).encode() for each in records]
     return draws(label, (len(each) * 2**32 + zlib.crc32(each) for each in records))
