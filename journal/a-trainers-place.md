@@ -1,5 +1,7 @@
 # A trainer's place as one value
 
+Superseded by [the trainer states its place](a-stated-place.md).
+
 ## The problem
 
 Independent testers (models) found twelve ways in which the Python package lost or repeated records, or refused a sound run, with no fault in

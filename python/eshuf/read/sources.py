@@ -29,7 +29,7 @@ class Traceable(Samples, Protocol):
 
 
 class WithSources(Derived):
-    """The same batches, each as a `SourcedBatch`. A loader's state fits both."""
+    """The same batches, each as a `SourcedBatch`. A bookmark fits both."""
 
     _base: Traceable
 
