@@ -144,19 +144,33 @@ class Administrator:
         return all(self.patience.until_ok(partial(send, first)).ok for first in batches)
 
     def restore(self, file: Path) -> bool:
+        """Then gives all teams their access back. Some worker must remember what has ended."""
         if not self._command("restore", str(file)):
             return False
         tokens, dataset, job = json.loads(_endings_beside(file).read_text())
+        self._try_tokens(tokens)
+        if not self.patience.until_ok(partial(self._confirm_teams, file)).ok:
+            return False
         self.patience.until_answered(partial(self._session.status, job))
         self.patience.until_answered(partial(self._session.submit, _request(dataset, "after")))
         self.patience.until_answered(partial(self._session.remove_dataset, dataset))  # Withheld.
+        self._try_tokens(tokens)
+        return self._command("orphans", "--remove")
+
+    def _confirm_teams(self, file: Path) -> Event:
+        begin, answer = now(), self.client.http("GET", "/v1/teams")
+        for team in answer.json().get("teams", []):
+            if answer.ok and team["closed"]:
+                answer = self.client.command("team", "confirm", team["name"], "--keep-access")
+        return self._session.record("confirm", begin, answer, sent={"target": str(file)})
+
+    def _try_tokens(self, tokens: dict[str, str]) -> None:
         for grant, token in tokens.items():
             session = replace(self._session, client=replace(self.client, token=token), grant=grant)
             for url in self.client.urls:
                 self.patience.until(
                     partial(session.try_token, url), lambda e: is_answered(e) or e.status == 401
                 )
-        return self._command("orphans", "--remove")
 
     def _command(self, kind: str, target: str, flags: tuple[str, ...] = ()) -> bool:
         def run() -> Event:

@@ -158,9 +158,10 @@ class History:
         for event in events:
             if event.kind == "withdraw":
                 self.withdrawals[event.grant].append(event)
+        self._restores, self._confirmations = self.of("restore"), self.of("confirm")
         by_job = defaultdict(list)
         for event in events:
-            if event.job and not self._is_rightly_refused(event):
+            if event.job and not self._is_rightly_refused(event) and not self.is_shut_out(event):
                 by_job[event.job].append(event)
             if "dataset" in event.sent:
                 self.datasets[event.team, event.sent["dataset"]].events.append(event)
@@ -199,6 +200,30 @@ class History:
 
     def of(self, *kinds: str) -> list[Event]:
         return [event for event in self.events if event.kind in kinds]
+
+    def may_be_closed(self, event: Event) -> bool:
+        """Whether it overlaps the time from a restore's beginning to its teams' confirmation."""
+        return any(
+            restore.begin < event.end
+            and event.begin < first_end(e for e in self._confirmations_after(restore) if e.ok)
+            for restore in self._restores
+        )
+
+    def is_surely_closed(self, event: Event) -> bool:
+        return any(
+            restore.ok
+            and restore.end < event.begin
+            and event.end < first_begin(self._confirmations_after(restore))
+            for restore in self._restores
+        )
+
+    def _confirmations_after(self, restore: Event) -> list[Event]:
+        return [event for event in self._confirmations if event.begin > restore.begin]
+
+    def is_shut_out(self, event: Event) -> bool:
+        """Whether it is a team's request that was refused, perhaps since the team was closed."""
+        is_refused = event.status in (401, 403) or "closed after a restore" in event.error
+        return is_refused and bool(event.team) and self.may_be_closed(event)
 
     def _retire_jobs(self) -> None:
         submits, jobs = defaultdict(list), defaultdict(list)

@@ -47,6 +47,7 @@ class Event:
     maintain         target, a worker
     orphans          (they are removed)
     backup, restore  target, a file
+    confirm          target, the restored file (all teams get their access back)
     half-restore     target, a file
     disk             target, a machine's folder        blobs, examples
     healing                                            counts of what is missing, outdated

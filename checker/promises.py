@@ -132,6 +132,7 @@ def _check_copies(history: History, job: Job) -> Iterator[Violation]:
 def _check_administration(history: History) -> Iterator[Violation]:
     """Each of these is repeated until it comes out well, so the last attempt counts."""
     asked = history.of("disk", "healing", "drain", "maintain", "backup", "restore", "orphans")
+    asked += history.of("confirm")
     for event in {(e.kind, e.sent.get("target")): e for e in asked}.values():
         if event.kind == "disk" and event.got["blobs"]:
             yield Violation(9, "space did not come back", event)
@@ -152,8 +153,11 @@ def _check_restored_tokens(history: History) -> Iterator[Violation]:
     for event in history.of("token"):
         if event.ok and history.is_too_late(event):
             yield Violation(12, "a restore brought back a revoked token", event)
-        elif event.status == 401 and not event.grant:
-            yield Violation(17, "a token in the backup was refused after the restore", event)
+        elif event.status == 401 and not event.grant and not history.may_be_closed(event):
+            yield Violation(17, "a token that was given back was refused", event)
+    for event in history.of("token", "submit", "status"):
+        if event.ok and (event.team or event.kind == "token") and history.is_surely_closed(event):
+            yield Violation(12, "a token worked before its team was confirmed", event)
 
 
 def _check_memory(history: History) -> Iterator[Violation]:
@@ -240,6 +244,7 @@ def _check_commands(history: History) -> Iterator[Violation]:
         if (
             not event.ok
             and not _never_began(event)
+            and not history.is_shut_out(event)
             and event.end - event.begin < COMMAND_PATIENCE_S
         ):
             yield Violation(11, "a command gave up early", event)
@@ -250,6 +255,8 @@ def _check_commands(history: History) -> Iterator[Violation]:
 
 def _check_ranks(history: History) -> Iterator[Violation]:
     for event in history.of("ranks-submit", "ranks-read", "ranks-stop"):
+        if history.is_shut_out(event):
+            continue
         if not event.ok:  # The package's patience outlasts all faults.
             yield Violation(6, "a trainer could not go on", event)
         elif event.got["wrong"] and event.kind == "ranks-submit":

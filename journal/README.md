@@ -132,6 +132,7 @@ To understand the design, read the first entry of each group, in this order.
 |---|---|
 | [encryption](encryption.md) | Among 1,000 workers a handshake matters as much as a byte. |
 | [encryption-review](encryption-review.md) | A review by another model changed three things, and found no way in. |
+| [restore-opens-closed](restore-opens-closed.md) | No quorum of workers could tell a restore what had been withdrawn, so the administrator confirms each team. |
 | [ending-access](ending-access.md) | Three kinds of access came back after they were withdrawn. |
 | [cluster-identity](cluster-identity.md) | Empty metadata may be new or lost, so a cluster draws its id only when it is used. |
 | [audit-and-health](audit-and-health.md) | A trail for each team and kind, and one answer to "is it healthy?". |

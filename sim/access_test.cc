@@ -108,45 +108,56 @@ Task<> WithdrawMany(Cluster& cluster, int count) {
   co_await teams.MarkRevoked(std::move(hashes));
 }
 
-Task<> Delete(ApiClient& api, std::string path) { co_await api.Delete(std::move(path)); }
-
-// Of five machines, only the middle one hears both the withdrawal and the restore. The coordinators
-// outlive the metadata, with their copies of it.
-Task<> WithdrawAndLoseTheMetadata(Cluster& cluster, ApiClient& admin) {
+// Of five machines, two hear the withdrawals. The restore hears one of them, or none if `unheard`.
+// The coordinators outlive the metadata, with their copies of it.
+Task<> WithdrawAndLoseTheMetadata(bool unheard, Cluster& cluster, ApiClient& admin) {
   const auto worker = [&](size_t index) { return &cluster.machines[index].workers.front(); };
   const std::string token = co_await AddTeam(admin, "t");
+  const std::string other = co_await AddTeam(admin, "other");
   co_await AddDataset(admin, "data", 10'000, 1);
   const json backup = co_await admin.Get("/v1/backup");
   co_await WithdrawMany(cluster, 10'000);
   for (const size_t index : {0, 1, 2}) worker(index)->Halt(true);
-  TaskGroup revoking(cluster.client);
-  revoking.Spawn(Delete(admin, "/v1/teams/t/tokens/" + TokenId(HashOfToken(token))));
-  co_await cluster.client.Sleep(20s);
-  EXPECT_EQ(revoking.running(), 1);
-  worker(2)->Resume(true);
-  co_await revoking.Join();
+  co_await admin.Delete("/v1/teams/t/tokens/" + TokenId(HashOfToken(token)));
   co_await admin.Delete("/v1/datasets/data");
+  co_await cluster.client.Sleep(20s);
 
-  for (const size_t index : {2, 3, 4}) worker(index)->Halt(true);
+  for (const size_t index : {3, 4}) worker(index)->Halt(true);
   cluster.etcd.process.Kill();
   MemoryMetaStore empty(cluster.etcd.process);
   std::swap(cluster.etcd.store, empty);
-  for (const size_t index : {0, 1, 2}) worker(index)->Resume(true);
+  for (const size_t index : {0, 1}) worker(index)->Resume(true);
+  if (!unheard) worker(3)->Resume(true);
+  co_await cluster.client.Sleep(10s);
   json step = backup;
   step.erase("eshuf_backup");
   step["last"] = true;
-  step["recounted"] = true;
   const HttpRequest restore{.method = "POST", .path = "/v1/restore", .body = step.dump()};
   co_await admin.Send(restore, 30s);
   ApiClient team(cluster.client, OneCoordinator(cluster, 0, token));
+  ApiClient bystander(cluster.client, OneCoordinator(cluster, 0, other));
   EXPECT_TRUE((co_await Try(team.Get("/v1/jobs"))).Is(ErrorKind::kDenied));
+  EXPECT_TRUE((co_await Try(bystander.Get("/v1/jobs"))).Is(ErrorKind::kDenied));
+
+  const json keep{{"keep_access", true}};
+  const json confirmation{{"keep_access", !unheard}};
+  co_await admin.Post("/v1/teams/other/confirm", keep);
+  const json confirmed = co_await admin.Post("/v1/teams/t/confirm", confirmation);
+  ApiClient anew(cluster.client, OneCoordinator(cluster, 0, confirmed.at("token")));
+  EXPECT_TRUE((co_await Try(team.Get("/v1/jobs"))).Is(ErrorKind::kDenied));
+  EXPECT_TRUE((co_await Try(bystander.Get("/v1/jobs"))).ok());
+  EXPECT_TRUE((co_await Try(anew.Get("/v1/jobs"))).ok());
+
+  if (unheard) worker(3)->Resume(true);
+  co_await cluster.client.Sleep(30s);
   const json job{{"datasets", {"data"}}, {"seed", "1"}};
   EXPECT_TRUE((co_await Try(admin.Post("/v1/jobs", job))).Is(ErrorKind::kConflict));
 }
 
 TEST(Access, WhatWasWithdrawnOrRemovedStaysSoAfterARestoreOnOtherMachines) {
-  for (uint64_t seed = 1; seed <= 3; ++seed) {
-    EXPECT_EQ(Play(seed, {.machines = 5}, WithdrawAndLoseTheMetadata).violation, "");
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    const auto story = std::bind_front(WithdrawAndLoseTheMetadata, seed % 2 == 0);
+    EXPECT_EQ(Play(seed, {.machines = 5}, story).violation, "");
   }
 }
 

@@ -131,25 +131,9 @@ class Simulation {
     ledger_.ForgetAbandonedUploadsExcept(abandoned_before);
     for (Server& coordinator : cluster_.coordinators) coordinator.Resume(false);
     if (world_->dice().Percent(50)) co_await InterruptARestore(api, backup);
-    co_await RestoreWithoutLostMachines(api, backup);
+    co_await Restore(api, backup);
     co_await users_.ReadEverything();
     co_await Await("copies do not come back", &Ledger::MissingCopy);
-  }
-
-  // If any is gone for good, the last step needs the operator's count.
-  Task<> RestoreWithoutLostMachines(ApiClient& api, const nlohmann::json& backup) {
-    const auto is_lost = [](Machine& machine) {
-      return !machine.present && machine.workers.front().Id() != WorkerId();
-    };
-    if (std::ranges::none_of(cluster_.machines, is_lost)) co_return co_await Restore(api, backup);
-    const nlohmann::json& entries = backup.at("entries");
-    co_await Restore(api, backup, entries.size() - 1);
-    const nlohmann::json last = {{"sha256", backup.at("sha256")},
-                                 {"entries", nlohmann::json::array({entries.back()})},
-                                 {"machines", cluster_.MachinesInUse()},
-                                 {"recounted", true},
-                                 {"last", true}};
-    co_await api.Post("/v1/restore", last);
   }
 
   // Meanwhile some machines are slow to boot.
@@ -158,8 +142,6 @@ class Simulation {
     Dice& dice = world_->dice();
     std::vector<Server*> late = cluster_.Workers();
     std::erase_if(late, [&](const Server*) { return dice.Percent(65); });
-    if (late.size() == cluster_.Workers().size())
-      late.pop_back();  // A restore rightly waits for one.
     for (Server* worker : late) worker->Halt(false);
     co_await Restore(api, backup, dice.Below(backup.at("entries").size() + 1) * 9 / 10);
     co_await cluster_.client.Sleep(dice.Magnitude(1s, 30s));

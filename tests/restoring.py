@@ -27,5 +27,17 @@ def lose_metadata_while_off(cluster, workers):
     cluster.up()
 
 
+def confirm_teams(cluster):
+    """Gives every closed team its access back."""
+    for team in cluster.json("team", "list")["teams"]:
+        if team["closed"]:
+            cluster.run("team", "confirm", team["name"], "--keep-access")
+
+
+def restore_and_confirm(cluster, backup):
+    cluster.run("restore", backup)
+    confirm_teams(cluster)
+
+
 def drained(cluster):
     return [worker["name"] for worker in cluster.json("workers")["workers"] if worker["draining"]]

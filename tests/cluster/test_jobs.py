@@ -5,6 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from restoring import restore_and_confirm
 from small_jobs import LARGE, RECORDS, add, assert_reads
 
 from harness import wait_until, write_records
@@ -306,7 +307,7 @@ def test_lost_metadata_deletes_nothing_and_a_backup_brings_it_back(start_cluster
     content = json.loads(backup.read_text())
     cut.write_text(json.dumps(content | {"entries": content["entries"][1:]}))
     assert "damaged" in cluster.fail("restore", cut)
-    cluster.run("restore", backup)
+    restore_and_confirm(cluster, backup)
 
     later = cluster.shuffle("text", "--seed", 3)
     cluster.run("rm", later)

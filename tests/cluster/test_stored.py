@@ -18,6 +18,7 @@ from released import (
     assert_sources_give_their_records,
     assert_whole,
 )
+from restoring import restore_and_confirm
 
 import made_up
 import reference
@@ -61,7 +62,7 @@ def test_a_stored_cluster_opens_whole(stored, tmp_path):
 def test_a_stored_backup_restores_whole(stored, tmp_path):
     subprocess.run(["rm", "-r", *stored.folder.glob("etcd-*")], check=True)
     stored.up()
-    stored.run("restore", tmp_path / "backup.json")
+    restore_and_confirm(stored, tmp_path / "backup.json")
     stored.names["maintenance"] = 0  # A restore ends it.
     assert_whole(stored, tmp_path)
     assert_same_etags(stored)
@@ -114,33 +115,8 @@ def lose_metadata_while_workers_are_off(cluster, count):
 @pytest.mark.parametrize("stored", [FOLDER / "format-4.tar.xz"], indirect=True)
 def test_a_stored_backup_knows_a_machine_that_is_off(stored, tmp_path):
     lose_metadata_while_workers_are_off(stored, 1)
-    stored.run("restore", tmp_path / "backup.json", "--machines=3")
+    stored.run("restore", tmp_path / "backup.json")
     assert [worker["live"] for worker in stored.json("workers")["workers"]] == [True, True, False]
-
-
-@pytest.mark.parametrize("stored", [FOLDER / "0.2.0.tar.xz"], indirect=True)
-def test_a_backup_that_counts_no_machines_still_waits_for_most(stored, tmp_path):
-    """One machine alone would judge by its own clock which epochs have expired."""
-    lose_metadata_while_workers_are_off(stored, 2)
-    with stored.start("restore", tmp_path / "backup.json") as restore:
-        assert any(b"only 1 of 3 do" in line for line in restore.stderr)
-        restore.kill()
-    stored.workers[-1].resume()
-    stored.run("restore", tmp_path / "backup.json", "--machines=3")
-
-
-@pytest.mark.parametrize("stored", [FOLDER / "0.4.0.tar.xz"], indirect=True)
-def test_a_stored_cluster_knows_the_machines_of_its_backup(stored):
-    """Three of today's five machines are too few, since only one of them is in the backup."""
-    stored.flags = ["--workers=5"]
-    stored.up()
-    for worker in stored.workers[:2]:
-        worker.pause()
-    with stored.start("team", "revoke", "vision", stored.names["token"]) as revoke:
-        assert any(b"had at its backup" in line for line in revoke.stderr)
-        stored.workers[0].resume()
-        revoke.communicate()
-    assert revoke.returncode == 0
 
 
 @every_version

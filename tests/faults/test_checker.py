@@ -203,6 +203,8 @@ RIGHT = {
     "drain fails": administered(1, "drain", 0),
     "drain": administered(2, "drain"),
     "restore": administered(3, "restore"),
+    "closed token": event(3.6, "token", 401, job="", team="", seconds=0.1),
+    "confirm": administered(3.8, "confirm"),
     "kept token": event(17, "token", job="", team=""),
     "revoked token": event(17, "token", 401, job="", team="", grant="g"),
     "memory": administered(4, "memory", name="w", peak_rss_bytes=64, memory_bytes=64),
@@ -303,6 +305,10 @@ DOCTORED = {
     "address outlasts its token": (12, {"address refused": read(16, via="address", grant="g")}),
     "guest refused early": (12, {"guest": read(12, [], status=403, grant="g")}),
     "token back after a restore": (12, {"new": event(17, "token", job="", team="", grant="g")}),
+    "token of a closed team": (
+        12,
+        {"closed token": event(3.6, "token", job="", team="", seconds=0.1)},
+    ),
     "own token refused": (12, {"new": read(13, [], status=401)}),
     "never expires": (
         13,
@@ -339,6 +345,7 @@ DOCTORED = {
     "drain never ends": (16, {"drain": None}),
     "notice runs out": (16, {"new": administered(2, "notice", 0)}),
     "restore fails": (17, {"restore": administered(3, "restore", 0)}),
+    "confirmation fails": (17, {"new": administered(27, "confirm", 0)}),
     "token lost in a restore": (17, {"new": event(17, "token", 401, job="", team="")}),
     "worker crashes": (18, {"new": administered(4, "log", crashes=["worker-0"], paths={})}),
     "memory passed": (

@@ -6,7 +6,7 @@ from urllib.parse import urlsplit
 import pytest
 from held_exports import hold_an_export
 from open_bugs import within
-from restoring import lose_metadata, lose_metadata_while_off
+from restoring import lose_metadata, lose_metadata_while_off, restore_and_confirm
 
 from harness import PATIENCE_S, add_team, wait_until
 
@@ -35,7 +35,7 @@ def test_lost_metadata_answers_503_until_it_is_restored(start_cluster, tmp_path,
     for path, body in ("/v1/teams", {"name": "b"}), ("/v1/uploads", None):
         answer = cluster.request("POST", path, body)
         assert (answer.status, b"eshuf restore" in answer.body) == (503, True)
-    cluster.run("restore", tmp_path / "backup")
+    restore_and_confirm(cluster, tmp_path / "backup")
     assert max(statuses()) < 400
 
 
@@ -146,5 +146,5 @@ def test_lost_metadata_withdraws_no_root(start_cluster, tmp_path):
     refused = within(5, lambda: "not under the roots" in log.read_text())
     cluster.workers[0].resume()
     assert not refused
-    cluster.run("restore", tmp_path / "backup")
+    restore_and_confirm(cluster, tmp_path / "backup")
     team.run("export", job, tmp_path / "out")

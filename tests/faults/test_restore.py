@@ -11,7 +11,12 @@ import time
 from answers import healing
 from epochs import commit, make_records
 from open_bugs import within
-from restoring import drained, lose_metadata, lose_metadata_while_the_last_worker_is_off
+from restoring import (
+    drained,
+    lose_metadata,
+    lose_metadata_while_the_last_worker_is_off,
+    restore_and_confirm,
+)
 
 import reference
 from harness import Eshuf, Team, logged, wait_until, write_records
@@ -58,7 +63,7 @@ def test_a_machine_that_is_off_during_a_restore_is_still_counted(start_cluster, 
     cluster.run("dataset", "add", "first", "-", input=b"a\n")
     cluster.run("backup", tmp_path / "backup.json")
     lose_metadata_while_the_last_worker_is_off(cluster)
-    cluster.run("restore", tmp_path / "backup.json", "--machines=3")
+    cluster.run("restore", tmp_path / "backup.json")
     for coordinator in cluster.coordinators:
         listed = cluster.request("GET", f"http://{coordinator.address}/v1/workers").body
         assert [worker["live"] for worker in json.loads(listed)["workers"]] == [True, True, False]
@@ -124,74 +129,6 @@ def test_a_backup_of_0_2_0_brings_back_no_drain_that_has_ended(start_cluster, tm
     wait_until(lambda: drained(cluster) == ["worker-1"], "only the other is shown as drained")
 
 
-def test_emptied_workers_cannot_tell_a_restore_what_was_withdrawn(start_cluster, tmp_path):
-    cluster = start_cluster(workers=3)
-    team = Team(cluster, "a", cluster.json("team", "add", "a")["token"])
-    cluster.run("backup", tmp_path / "backup.json")
-    cluster.run("team", "revoke", "a", team.token)
-    wait_until(lambda: cluster.workers[2].marks() == 1, "the last worker knows")
-    for worker in cluster.workers[:2]:
-        worker.wipe()
-    lose_metadata_while_the_last_worker_is_off(cluster)
-    with cluster.start("restore", tmp_path / "backup.json") as restore:
-        assert b"only 0 of 1 do" in restore.stderr.readline()
-        restore.kill()
-    cluster.workers[-1].resume()
-    cluster.run("restore", tmp_path / "backup.json")
-    assert team.request("GET", "/v1/jobs").status == 401
-
-
-def grown_since_its_backup(start_cluster, path):
-    cluster = start_cluster(workers=1)
-    team = Team(cluster, "a", cluster.json("team", "add", "a")["token"])
-    cluster.run("backup", path)
-    cluster.flags = ["--workers=2"]
-    cluster.up()
-    return cluster, team
-
-
-def test_a_withdrawal_outlasts_a_restore_after_the_cluster_has_grown(start_cluster, tmp_path):
-    cluster, team = grown_since_its_backup(start_cluster, tmp_path / "backup.json")
-    cluster.workers[0].pause()
-    with cluster.start("team", "revoke", "a", team.token) as revoke:
-        assert b"a restore could bring it back" in revoke.stderr.readline()
-        cluster.workers[0].resume()
-        revoke.communicate()
-    assert revoke.returncode == 0
-    cluster.workers[0].kill()
-    lose_metadata_while_the_last_worker_is_off(cluster)
-    cluster.run("restore", tmp_path / "backup.json", "--machines=1")
-    assert team.request("GET", "/v1/jobs").status == 401
-
-
-def test_a_restore_waits_for_most_of_a_cluster_that_has_grown(start_cluster, tmp_path):
-    cluster, team = grown_since_its_backup(start_cluster, tmp_path / "backup.json")
-    cluster.workers[0].pause()
-    with cluster.start("team", "revoke", "a", team.token) as revoke:
-        wait_until(lambda: cluster.workers[1].marks() == 1, "the newer worker knows")
-        revoke.kill()
-    cluster.workers[0].kill()
-    lose_metadata_while_the_last_worker_is_off(cluster)
-    with cluster.start("restore", tmp_path / "backup.json", "--machines=2") as restore:
-        assert b"only 1 of 2 do" in restore.stderr.readline()
-        cluster.workers[-1].resume()
-        restore.communicate()
-    assert restore.returncode == 0
-    assert team.request("GET", "/v1/jobs").status == 401
-
-
-def test_a_restore_says_if_no_worker_can_know_what_has_ended(start_cluster, tmp_path):
-    cluster, path = start_cluster(workers=1, coordinators=1), tmp_path / "backup.json"
-    cluster.run("team", "add", "a")
-    cluster.run("backup", path)
-    for wiped in False, True:
-        if wiped:
-            cluster.workers[0].wipe()
-        lose_metadata(cluster)
-        result = cluster.attempt("restore", path)
-        assert (result.returncode, "remove them again" in result.stderr) == (0, wiped)
-
-
 def test_a_part_is_found_in_the_dataset_that_it_became(start_cluster, tmp_path):
     cluster = start_cluster(workers=3)
     records = make_records(3000)
@@ -224,7 +161,7 @@ def test_the_widest_table_is_restored_and_so_is_the_rest(start_cluster, tmp_path
     backup = json.loads((tmp_path / "backup.json").read_text())
     assert max(len(value) for _, value in backup["entries"]) > 2**20
     lose_metadata(cluster)
-    cluster.run("restore", tmp_path / "backup.json")
+    restore_and_confirm(cluster, tmp_path / "backup.json")
     assert team.run("cat", team.shuffle("wide")) == table.read_bytes()
 
 
@@ -355,14 +292,14 @@ def test_lost_metadata_replaces_no_backup_that_has_only_teams(start_cluster, tmp
     cluster.run("backup", path)
     lose_metadata(cluster)
     assert "not replaced" in cluster.fail("backup", path)
-    cluster.run("restore", path)
+    restore_and_confirm(cluster, path)
     team.run("jobs")
     cluster.run("backup", path)
 
     cluster.run("team", "add", "newer")
     cluster.run("backup", tmp_path / "newer.json")
     lose_metadata(cluster)
-    cluster.run("restore", path)
+    restore_and_confirm(cluster, path)
     assert "not replaced" in cluster.fail("backup", tmp_path / "newer.json")
 
 
@@ -481,7 +418,7 @@ def test_a_restore_gives_no_new_job_a_dataset_that_was_replaced(start_cluster, t
     for coordinator in cluster.coordinators:
         coordinator.kill()
     lose_metadata(cluster)
-    cluster.run("restore", tmp_path / "backup.json")
+    restore_and_confirm(cluster, tmp_path / "backup.json")
 
     assert states(team) == {"web": "withheld", "wiki": "ready"}
     for name, seed in ("web", 1), ("web", 2), ("w*", 2):

@@ -2,7 +2,7 @@
 
 import pytest
 from released import add_team_of_0_2_0
-from restoring import lose_metadata
+from restoring import lose_metadata, restore_and_confirm
 
 from harness import wait_until
 
@@ -29,5 +29,5 @@ def test_a_backup_from_before_the_upgrade_keeps_a_linked_root(start_cluster, tmp
         (tmp_path / "scratch").unlink()
         (tmp_path / "scratch").symlink_to("other")
     lose_metadata(cluster)
-    cluster.run("restore", tmp_path / "before.json")
+    restore_and_confirm(cluster, tmp_path / "before.json")
     assert roots() == ([str(real)] if since == "nothing" else [])

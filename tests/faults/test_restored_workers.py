@@ -3,7 +3,6 @@
 from restoring import (
     lose_metadata,
     lose_metadata_while_off,
-    lose_metadata_while_the_last_worker_is_off,
 )
 
 from harness import add_team
@@ -21,24 +20,14 @@ def test_a_restore_revives_no_maintenance(start_cluster, tmp_path):
     assert [bool(worker["maintained_until"]) for worker in workers] == [False, True]
 
 
-def test_a_restore_expects_no_more_machines_than_it_is_told(start_cluster, tmp_path):
-    cluster, path = start_cluster(workers=4, coordinators=1), tmp_path / "backup.json"
-    cluster.run("team", "add", "a")
-    cluster.run("backup", path)
-    lose_metadata_while_the_last_worker_is_off(cluster)
-    cluster.run("restore", path, "--machines=3")
-    assert [worker["live"] for worker in cluster.json("workers")["workers"]] == [True] * 3
-    cluster.workers[-1].resume()
-
-
-def test_a_recounted_restore_lists_the_machine_that_is_only_off(start_cluster, tmp_path):
+def test_a_restore_lists_the_machine_that_is_only_off(start_cluster, tmp_path):
     cluster = start_cluster(workers=10, coordinators=1)
     add_team(cluster, "a")
     cluster.run("backup", tmp_path / "backup")
     cluster.run("drain", "worker-0", "worker-1", "worker-2", "--wait")
     absent = [*cluster.workers[:3], *cluster.workers[7:]]
     lose_metadata_while_off(cluster, absent)
-    cluster.run("restore", tmp_path / "backup", "--machines=7")
+    cluster.run("restore", tmp_path / "backup")
     names = [worker["name"] for worker in cluster.json("workers")["workers"]]
     for worker in absent:
         worker.resume()

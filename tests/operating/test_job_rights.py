@@ -1,7 +1,7 @@
 """A job goes on for as long as one of its tokens, and all its shares, stand."""
 
 import pytest
-from restoring import lose_metadata_while_off
+from restoring import lose_metadata_while_off, restore_and_confirm
 
 from harness import Team, add_team
 
@@ -29,7 +29,7 @@ def test_a_job_goes_on_while_one_token_that_submitted_it_is_valid(start_cluster,
     cluster.run("undrain", "worker-0")
     third.run("wait", job)
     lose_metadata_while_off(cluster, [])
-    cluster.run("restore", tmp_path / "backup")
+    restore_and_confirm(cluster, tmp_path / "backup")
     third.run("wait", job)
 
 
@@ -52,7 +52,7 @@ def test_a_restore_knows_of_a_second_token_that_its_backup_lacks(start_cluster, 
     elif then == "loses both":
         cluster.run("team", "revoke", "a", second.token)
     lose_metadata_while_off(cluster, [])
-    cluster.run("restore", tmp_path / "backup")
+    restore_and_confirm(cluster, tmp_path / "backup")
     cluster.run("undrain", "worker-0")
     (cluster.fail if then == "loses both" else cluster.run)("wait", job)
 
@@ -62,7 +62,7 @@ def test_a_token_that_a_restore_has_lost_outweighs_no_later_revocation(start_clu
     cluster.run("team", "set", "a", "--no-roots")  # The worker then has all marks.
     for turn in range(2):
         lose_metadata_while_off(cluster, [])
-        cluster.run("restore", tmp_path / "backup")
+        restore_and_confirm(cluster, tmp_path / "backup")
         if turn == 0:
             cluster.run("team", "revoke", "a", first.token)
             cluster.run("undrain", "worker-0")
@@ -103,7 +103,7 @@ def test_a_job_from_a_backup_runs_only_if_it_had_outrun_the_withdrawal(
     cluster.run("undrain", "worker-0")
     for backup in "second", "first":
         lose_metadata_while_off(cluster, [])
-        cluster.run("restore", tmp_path / backup)
+        restore_and_confirm(cluster, tmp_path / backup)
         cluster.fail("wait", late)
         cluster.run("wait", job)
         assert cluster.run("cat", job) == b"one\n"

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import pytest
 from held_exports import hold_an_export
+from restoring import restore_and_confirm
 
 from harness import PATIENCE_S, Team, add_team, wait_until, write_records
 
@@ -20,10 +21,9 @@ from harness import PATIENCE_S, Team, add_team, wait_until, write_records
 LARGE = (b"x" * 9_999 + b"\n") * 12_000
 
 
-def withdraw_unrecorded(cluster, method, path, body=None):
-    """The withdrawal holds, but is not confirmed while the workers cannot record it."""
-    answer = cluster.request(method, path, body)
-    assert (answer.status, b"the access has ended" in answer.body) == (503, True)
+def withdraw_unheard(cluster, method, path, body=None):
+    """The withdrawal succeeds, although no worker answers."""
+    assert cluster.request(method, path, body).status == 200
 
 
 def token_path(cluster, team):
@@ -113,7 +113,7 @@ def test_files_in_place_are_not_read_once_their_root_is_withdrawn(start_cluster,
 
     cluster.workers[0].pause()
     under_way = owner.json("submit", "text", "--seed", 2)["job"]
-    withdraw_unrecorded(cluster, "PATCH", "/v1/teams/owner", {"roots": [f"{tmp_path}/elsewhere"]})
+    withdraw_unheard(cluster, "PATCH", "/v1/teams/owner", {"roots": [f"{tmp_path}/elsewhere"]})
     assert "not under the roots of team owner" in owner.fail("wait", under_way)
     cluster.workers[0].resume()
     for team in (owner, other):
@@ -127,7 +127,7 @@ def test_files_in_place_are_not_read_once_their_root_is_withdrawn(start_cluster,
 def test_an_export_under_way_ends_with_its_root(start_cluster, tmp_path):
     cluster = start_cluster(workers=1, coordinators=1)
     hold_an_export(cluster, tmp_path)
-    withdraw_unrecorded(cluster, "PATCH", "/v1/teams/a", {"roots": []})
+    withdraw_unheard(cluster, "PATCH", "/v1/teams/a", {"roots": []})
     log = cluster.folder / "logs" / "coordinator-0.log"
     wait_until(lambda: "export_ended" in log.read_text(), "the export has ended")
     assert "not under the roots" in log.read_text()
@@ -203,7 +203,7 @@ def test_a_worker_that_cannot_ask_serves_no_address(start_cluster):
     urls = addresses(team, team.shuffle("text"))[1:]
     assert statuses(cluster, urls) == [200] * 2
     cluster.workers[0].pause()
-    withdraw_unrecorded(cluster, "DELETE", token_path(cluster, "a"))
+    withdraw_unheard(cluster, "DELETE", token_path(cluster, "a"))
     time.sleep(2)
     for coordinator in cluster.coordinators:
         coordinator.kill()
@@ -232,24 +232,10 @@ def test_a_restore_brings_no_revoked_token_back(start_cluster, tmp_path):
         shutil.rmtree(process.dir)
     cluster.up()
 
-    cluster.run("restore", tmp_path / "backup.json")
+    restore_and_confirm(cluster, tmp_path / "backup.json")
     teams = (kept, revoked, made, removed)
     assert [team.request("GET", "/v1/jobs").status for team in teams] == [200, 401, 401, 401]
-    assert cluster.request("GET", "/v1/teams/revoked/tokens").body.count(b"token_id") == 0
-
-
-def test_a_revocation_is_confirmed_only_once_half_of_the_machines_have_it(start_cluster):
-    cluster = start_cluster(workers=3)
-    team = add_team(cluster, "a")
-    for worker in cluster.workers[1:]:
-        worker.pause()
-    with cluster.start("team", "revoke", "a", team.token) as revoke:
-        assert b"and only 1 have" in revoke.stderr.readline()
-        assert not works(cluster, team.token)
-        cluster.workers[1].resume()
-        revoke.communicate()
-    assert revoke.returncode == 0
-    assert cluster.workers[1].marks() == 1
+    assert len(cluster.json("team", "tokens", "revoked")["tokens"]) == 1  # The confirmation's.
 
 
 def share_and_back_up(cluster, backup):
@@ -285,7 +271,7 @@ def grants(cluster, job):
 
 BOTH = ["/kept", "/other"]
 LEFT = ["again", "kept"]
-AFTER_WITHDRAWING = (LEFT, LEFT, {"kept": BOTH, "again": BOTH, "ended": ["/kept"]})
+AFTER_WITHDRAWING = (LEFT, LEFT, {"kept": BOTH, "again": BOTH, "ended": ["/kept"], "removed": []})
 
 
 def lose_metadata(cluster):
@@ -300,7 +286,7 @@ def test_a_restore_brings_no_withdrawn_share_or_root_back(start_cluster, tmp_pat
     withdraw(cluster, job)
     lose_metadata(cluster)
     cluster.up()
-    cluster.run("restore", tmp_path / "backup.json")
+    restore_and_confirm(cluster, tmp_path / "backup.json")
     assert grants(cluster, job) == AFTER_WITHDRAWING
 
 
@@ -312,7 +298,7 @@ def test_a_restore_brings_back_no_share_of_what_was_removed(start_cluster, tmp_p
     cluster.run("team", "rm", "removed")
     lose_metadata(cluster)
     cluster.up()
-    cluster.run("restore", tmp_path / "backup.json")
+    restore_and_confirm(cluster, tmp_path / "backup.json")
     assert json.loads(cluster.request("GET", "/v1/datasets/text").body)["shared_with"] == []
     assert listed_jobs(cluster) == set()
 
@@ -326,7 +312,7 @@ def test_a_removal_tells_the_workers_before_it_answers(start_cluster, tmp_path, 
         coordinator.kill()
     lose_metadata(cluster)
     cluster.up()
-    cluster.run("restore", tmp_path / "backup.json")
+    restore_and_confirm(cluster, tmp_path / "backup.json")
     assert (listed_jobs(cluster) == set()) if kind == "job" else (grants(cluster, job)[0] == [])
 
 
@@ -377,7 +363,7 @@ def test_a_restore_brings_back_no_removed_job(start_cluster, tmp_path):
     wait_until(lambda: finished_ids(cluster.workers[0]), "the worker knows")
     lose_metadata(cluster)
     cluster.up()
-    cluster.run("restore", tmp_path / "backup.json")
+    restore_and_confirm(cluster, tmp_path / "backup.json")
     assert statuses(cluster, signed)[0] in (403, 404)
     assert listed_jobs(cluster) == kept
     assert cluster.run("cat", cluster.shuffle("text", "--seed", 1)) == b"one\n"
@@ -410,7 +396,11 @@ def test_a_restore_removes_many_jobs_in_several_steps(start_cluster, tmp_path):
         answer = json.loads(cluster.request("POST", "/v1/restore", body).body)
     assert answer.get("again")
     assert cluster.request("POST", "/v1/teams", {"name": "early"}).status == 503
-    cluster.run("restore", path)
+    for at in range(0, len(entries), 100):  # Late steps bring back none of those just removed.
+        late = {"sha256": backup["sha256"], "entries": entries[at : at + 100], "first": False}
+        assert cluster.request("POST", "/v1/restore", late).status == 200
+    assert cluster.json("jobs")["total"] < 1200
+    restore_and_confirm(cluster, path)
     assert listed_jobs(cluster) == {kept}
     cluster.run("team", "add", "late")
 
@@ -429,15 +419,10 @@ def test_repeated_steps_of_a_restore_bring_back_no_removed_job(start_cluster, tm
         body = {"sha256": backup["sha256"], "entries": entries, "first": False} | fields
         return cluster.request("POST", "/v1/restore", body).status
 
-    def fails_after_the_removal():
-        return (
-            send(entries[records:], last=True, machines=3) == 503 and listed_jobs(cluster) == kept
-        )
-
     wait_until(lambda: send(entries[:records], first=True) == 200, "the restore has begun")
-    wait_until(fails_after_the_removal, "the last step has removed the job")
-    wait_until(lambda: send(entries[records:]) == 200, "a late step has arrived")
-    wait_until(lambda: send(entries[records:], last=True, machines=1) == 200, "the restore ends")
+    wait_until(lambda: send(entries[records:], last=True) == 200, "the restore ends")
+    assert listed_jobs(cluster) == kept
+    assert send(entries[records:]) == send(entries[records:], last=True) == 200
     assert listed_jobs(cluster) == kept
 
 
@@ -451,7 +436,7 @@ def test_a_restore_brings_back_no_epoch_beyond_keep_last(start_cluster, tmp_path
     wait_until(lambda: finished_ids(cluster.workers[0]) == {old}, "the worker knows")
     lose_metadata(cluster)
     cluster.up()
-    cluster.run("restore", tmp_path / "backup.json")
+    restore_and_confirm(cluster, tmp_path / "backup.json")
     assert listed_jobs(cluster) == {other}
 
 
@@ -464,7 +449,7 @@ def test_a_removal_counts_once_an_undamaged_list_has_it(start_cluster, tmp_path)
     sound = path.read_bytes()
     path.write_bytes(struct.pack("<QQ", 0, 2**64 - 1) + sound[16:])
     cluster.up()
-    cluster.run("restore", tmp_path / "backup.json")
+    restore_and_confirm(cluster, tmp_path / "backup.json")
     assert listed_jobs(cluster) == kept | {removed}
     cluster.workers[0].kill()
     path.write_bytes(sound)
@@ -510,47 +495,25 @@ def test_tokens_that_were_kept_past_their_maker_work_after_a_restore(start_clust
     cluster.run("team", "revoke", "team", maker.token, "--keep-made")
     lose_metadata(cluster)
     cluster.up()
-    cluster.run("restore", tmp_path / "backup.json")
+    restore_and_confirm(cluster, tmp_path / "backup.json")
     assert [team.request("GET", "/v1/jobs").status for team in (maker, made)] == [401, 200]
-
-
-def test_a_restore_counts_the_machines_that_the_backup_had(start_cluster, tmp_path):
-    cluster, path = start_cluster(workers=1), tmp_path / "backup.json"
-    team = add_team(cluster, "team")
-    cluster.run("backup", path)
-    backup = json.loads(path.read_text())
-    assert backup["machines"] == 1
-    path.write_text(json.dumps(backup | {"machines": 8}))
-    lose_metadata(cluster)
-    cluster.up()
-    with cluster.start("restore", path) as restore:
-        assert b"of 8 do" in restore.stderr.readline()
-        restore.kill()
-    assert team.request("GET", "/v1/jobs").status == 503
-    cluster.run("restore", path, "--machines=1")
-    wait_until(lambda: team.request("GET", "/v1/jobs").status == 200, "the refusal is forgotten")
 
 
 def test_a_list_of_revocations_may_outgrow_a_workers_memory(start_cluster, tmp_path):
     cluster = start_cluster(workers=1, memory="32MB", coordinators=1)
     team = add_team(cluster, "team")
 
-    def is_confirmed(turn):
-        change = {"roots": [f"/{turn}/{number}" for number in range(4000)]}
-        status = cluster.request("PATCH", "/v1/teams/team", change).status
-        assert status in (200, 503)  # A slow disk makes it 503, and clients then repeat it.
-        return status == 200
-
     for turn in range(8):
-        wait_until(lambda turn=turn: is_confirmed(turn), "the withdrawal is confirmed")
+        change = {"roots": [f"/{turn}/{number}" for number in range(4000)]}
+        assert cluster.request("PATCH", "/v1/teams/team", change).status == 200
     cluster.run("team", "set", "team", "--no-roots")
     cluster.run("backup", tmp_path / "backup.json")
     cluster.run("team", "revoke", "team", team.token)
     revoked = cluster.workers[0].dir / "revoked"
-    assert revoked.stat().st_size == 32_001 * 64
+    wait_until(lambda: revoked.stat().st_size == 32_001 * 64, "the worker has them all")
     lose_metadata(cluster)
     cluster.up()
-    cluster.run("restore", tmp_path / "backup.json")
+    restore_and_confirm(cluster, tmp_path / "backup.json")
     assert team.request("GET", "/v1/jobs").status == 401
 
 
@@ -562,7 +525,7 @@ def test_a_withdrawal_that_only_a_late_worker_knows_takes_effect(start_cluster, 
     revoked = cluster.workers[0].dir / "revoked"
     aside = revoked.rename(tmp_path / "aside")
     cluster.up()
-    cluster.run("restore", tmp_path / "backup.json")
+    restore_and_confirm(cluster, tmp_path / "backup.json")
     assert "ended" in grants(cluster, job)[0]
     cluster.down()
     aside.rename(revoked)
@@ -583,7 +546,7 @@ def test_a_team_sees_nothing_of_an_unfinished_restore(start_cluster, tmp_path):
     body = {"sha256": backup["sha256"], "entries": backup["entries"]}
     wait_until(lambda: cluster.request("POST", "/v1/restore", body).status == 200, "it has begun")
     assert team.request("GET", f"/v1/jobs/{job}").status == 503
-    cluster.run("restore", path)
+    restore_and_confirm(cluster, path)
     assert team.request("GET", f"/v1/jobs/{job}").status == 404
 
 
@@ -598,5 +561,5 @@ def test_a_job_that_was_cancelled_does_not_run_after_a_restore(start_cluster, tm
         coordinator.kill()
     lose_metadata(cluster)
     cluster.up()
-    cluster.run("restore", tmp_path / "backup.json")
+    restore_and_confirm(cluster, tmp_path / "backup.json")
     assert listed_jobs(cluster) == set()

@@ -15,7 +15,7 @@ import pytest
 import token_files
 from format_files import npy, tar, tfrecord, zstd
 from last_copies import empty
-from restoring import lose_metadata
+from restoring import lose_metadata, restore_and_confirm
 from s3_server import KEYS
 
 import made_up
@@ -206,7 +206,7 @@ def test_every_epoch_outlives_all_workers(start_cluster, monkeypatch, bucket, tm
         for worker in cluster.workers:
             worker.wipe()
         lose_metadata(cluster)
-        cluster.run("restore", tmp_path / "backup.json")
+        restore_and_confirm(cluster, tmp_path / "backup.json")
         assert_same_epochs()
     for job in jobs.values():
         team.run("rm", job)

@@ -9,8 +9,8 @@
 
 namespace eshuf {
 
-// A few at a time, but none waits long for another: a removal or a drain takes effect long before
-// it is confirmed, and the drains of dead workers may be confirmed only together.
+// A few at a time, but none waits long for another: a removal or a drain takes effect at once, but
+// its answer may wait for seconds for a worker that has just fallen silent.
 inline Task<> AskTogether(Host& host, size_t count, std::function<Task<>(size_t)> ask) {
   constexpr size_t kRequestsAtOnce = 16;
   TaskGroup asking(host);

@@ -32,7 +32,6 @@ constexpr size_t kRestoreRequestBytes = 400 * kKiB;
 
 struct Arguments {
   std::string file;
-  std::optional<uint32_t> machines;
   bool afresh = false;
 };
 
@@ -157,13 +156,9 @@ Task<Json> Backup(ApiClient& api, const Arguments& arguments) {
 // Sends a backup's entries in requests. A request waits until it is known not to be the last.
 class Restorer {
  public:
-  Restorer(Connection& connection, const BackupHead& head, std::optional<uint32_t> machines)
+  Restorer(Connection& connection, const BackupHead& head)
       : connection_(&connection),
-        request_{{"sha256", head.sha256},
-                 {"machines", machines.value_or(head.machines.value_or(0))},
-                 {"recounted", machines.has_value()},
-                 {"first", true},
-                 {"last", false}} {}
+        request_{{"sha256", head.sha256}, {"first", true}, {"last", false}} {}
 
   // A wide value is sent in pieces, and then an entry that counts them.
   void Add(const std::string& key, const std::string& digits) {
@@ -199,12 +194,6 @@ class Restorer {
       again = answer.value("again", false);
       ended_before_ = answer.value("ended_before", false);
       request_["first"] = false;
-      if (answer.value("unwitnessed", false)) {
-        fmt::print(stderr,
-                   "None of the backup's workers is left. Unless newer ones have kept their disks, "
-                   "all tokens, shares, roots, datasets and epochs that were withdrawn or removed "
-                   "since the backup are back: withdraw or remove them again.\n");
-      }
     }
     request_["entries"] = Json::array();
     room_bytes_ = kRestoreRequestBytes;
@@ -230,12 +219,14 @@ Json Restore(const Arguments& arguments) {
                 arguments.file);
   };
   const BackupHead head = read([](const std::string& /*key*/, const std::string& /*digits*/) {});
-  Restorer restorer(connection, head, arguments.machines);
+  Restorer restorer(connection, head);
   if (read(std::bind_front(&Restorer::Add, &restorer)).sha256 != head.sha256) {
     throw Error(ErrorKind::kInvalid, "{} has changed during the restore", arguments.file);
   }
   restorer.Finish();
-  fmt::print(stderr, "`eshuf orphans` lists the data that was added since the backup.\n");
+  fmt::print(stderr,
+             "`eshuf team list` shows the teams that are closed until `eshuf team confirm NAME`.\n"
+             "`eshuf orphans` lists the data that was added since the backup.\n");
   return {{"file", arguments.file}, {"entries", head.entries}};
 }
 
@@ -261,9 +252,6 @@ void AddBackupCommands(CLI::App& app) {
       .add_flag("--afresh", arguments->afresh,
                 "Go on without a backup, and so without all earlier data")
       ->excludes(restore.add_option("FILE", arguments->file, "A file that `eshuf backup` wrote"));
-  restore.add_option(
-      "--machines", arguments->machines,
-      "How many machines the cluster has, if some have left it or cannot be started");
 }
 
 }  // namespace eshuf

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/case_conv.hpp>
 #include <optional>
 #include <vector>
 
@@ -9,6 +10,7 @@
 #include "app/cli/option_checks.h"
 #include "app/cli/table.h"
 #include "cluster/coordinator/catalog/tokens.h"
+#include "cluster/coordinator/restore/backup_timing.h"
 #include "runtime/base/bytes.h"
 
 namespace eshuf {
@@ -28,6 +30,8 @@ struct Arguments {
   std::optional<uint64_t> expire_after_seconds;
   std::string token;
   bool keep_made = false;
+  bool keep_access = false;
+  bool dry_run = false;
   std::string kind;  // "dataset" or "job".
   std::string shared;
 };
@@ -58,6 +62,13 @@ Task<Json> List(ApiClient& api, const Arguments& /*arguments*/) { return api.Get
 
 Task<Json> Remove(ApiClient& api, const Arguments& arguments) {
   return api.Delete(PathOf(arguments));
+}
+
+Task<Json> Confirm(ApiClient& api, const Arguments& arguments) {
+  const Json body{{"keep_access", arguments.keep_access}, {"dry_run", arguments.dry_run}};
+  const HttpRequest request{
+      .method = "POST", .path = PathOf(arguments) + "/confirm", .body = body.dump()};
+  co_return co_await api.SendForJson(request, kRestoreStepPatience);
 }
 
 Task<Json> AddToken(ApiClient& api, const Arguments& arguments) {
@@ -122,10 +133,12 @@ void ShowTeam(const Json& team) {
 
 void ShowTeams(const Json& listing) {
   std::vector<std::vector<std::string>> rows = {
-      {"TEAM", "STORED", "QUOTA", "JOBS", "QUOTA", "ROOTS"}};
+      {"TEAM", "STORED", "QUOTA", "JOBS", "QUOTA", "STATE", "ROOTS"}};
   for (const Json& team : listing["teams"]) {
     rows.push_back({team["name"], FormatSize(team["stored_bytes"]), StoredMax(team),
-                    TextAt(team, "jobs"), JobsMax(team), Joined(team["roots"], "none")});
+                    TextAt(team, "jobs"), JobsMax(team),
+                    team.value("closed", false) ? "closed" : "open",
+                    Joined(team["roots"], "none")});
   }
   PrintTable(rows);
 }
@@ -140,6 +153,36 @@ void ShowTokens(const Json& listing) {
                     token.value("maker", "unknown"), token["label"]});
   }
   PrintTable(rows);
+}
+
+void ShowSection(const char* title, const Json& items, const std::vector<const char*>& fields) {
+  fmt::print("\n{}{}\n", title, items.empty() ? ": none" : "");
+  if (items.empty()) return;
+  std::vector<std::vector<std::string>> rows(1);
+  for (const char* field : fields) rows.front().push_back(boost::to_upper_copy(std::string(field)));
+  for (const Json& item : items) {
+    rows.emplace_back();
+    for (const char* field : fields) rows.back().push_back(TextAt(item, field));
+  }
+  PrintTable(rows);
+}
+
+void ShowReview(const Json& review) {
+  fmt::print("Team {} is {}.{}\n", TextAt(review, "team"), review["closed"] ? "closed" : "open",
+             review["was_removed"] ? " Workers remember that it was removed." : "");
+  fmt::print("\nTokens{}\n", review["tokens"].empty() ? ": none" : "");
+  if (!review["tokens"].empty()) ShowTokens(review);
+  ShowSection("Shares", review["shares"], {"kind", "name", "owner", "with"});
+  fmt::print("\nRoots: {}\n", Joined(review["roots"], "none"));
+  ShowSection("Datasets", review["datasets"], {"name", "state"});
+  ShowSection("Unfinished jobs", review["jobs"], {"job", "state", "seed", "epoch"});
+}
+
+void ShowConfirmation(const Json& answer) {
+  (answer.contains("token") ? ShowToken : ShowReview)(answer);
+  if (answer["silent_workers"].empty()) return;
+  fmt::print(stderr, "These workers did not say what was withdrawn or removed: {}\n",
+             Joined(answer["silent_workers"], ""));
 }
 
 void ShowRemoved(const Json& team) { fmt::print("Removed team {}\n", TextAt(team, "name")); }
@@ -203,6 +246,13 @@ void AddTeamCommands(CLI::App& app) {
   add("list", "List teams with what they use", List, ShowTeams);
   TakeTeam(add("rm", "Remove a team that has no datasets or jobs", Remove, ShowRemoved),
            *arguments);
+  CLI::App& confirm =
+      add("confirm", "Open a team after a restore; prints a new token", Confirm, ShowConfirmation);
+  TakeTeam(confirm, *arguments)
+      .add_flag("--keep-access", arguments->keep_access,
+                "Put back the tokens, shares and roots that --dry-run lists");
+  confirm.add_flag("--dry-run", arguments->dry_run,
+                   "Only list the team's access, datasets and unfinished jobs");
   CLI::App& token = TakeTeam(add("token", "Make another token", AddToken, ShowToken), *arguments);
   token.add_flag("--read-only", arguments->read_only, "For trainers: it can only list and read");
   token.add_option("--label", arguments->label, "Who or what it is for");

@@ -14,6 +14,7 @@
 #include "app/launch/etcd_survey.h"
 #include "app/launch/etcd_version.h"
 #include "app/launch/etcd_voters.h"
+#include "app/launch/forced_start.h"
 #include "app/launch/own_name.h"
 #include "cluster/coordinator/meta/etcd_damage.h"
 #include "cluster/coordinator/meta/etcd_timing.h"
@@ -205,6 +206,9 @@ class EtcdMember {
       Say("etcd_resuming", "the other members' data differs, so this disk is kept");
       NoteStart();
       co_return EtcdUrls(settings_->etcd, kEtcdPeerPort);
+    }
+    if (MayLoseWrites(start, members_)) {
+      co_await AnnounceForcedStart(*host_, *settings_, secret_, members_, start_id_);
     }
     if (start == EtcdStart::kVoteEmpty) co_return co_await VoteEmpty();
     // A log here is of a founding that came to nothing, or is damaged near its start.
@@ -408,6 +412,7 @@ class EtcdMember {
   std::vector<MemberView> members_;
   EtcdSurvey survey_;
   std::map<std::string, Instant> learners_;
+  uint64_t start_id_ = host_->Random();
   bool held_back_ = false;
   std::string last_said_;
 };

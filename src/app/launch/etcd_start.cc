@@ -107,6 +107,11 @@ bool MayFollow(const MemberView& other, const MemberView& self) {
          (other.restored || !IsStranger(other, self));
 }
 
+bool MayLoseWrites(EtcdStart start, Members members) {
+  return start == EtcdStart::kVoteEmpty ||
+         (start == EtcdStart::kResume && !AnswersHoldEveryWrite(members));
+}
+
 EtcdStart ChooseEtcdStart(Members members, size_t self, Duration steady_for) {
   const auto any = [&](auto holds) {
     return std::ranges::any_of(members,

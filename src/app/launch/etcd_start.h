@@ -67,4 +67,7 @@ bool MayFollow(const MemberView& other, const MemberView& self);
 // For `members[self]`, which is waiting. `steady_for` is how long as many members have been away.
 EtcdStart ChooseEtcdStart(std::span<const MemberView> members, size_t self, Duration steady_for);
 
+// Whether only an operator's word allows this start.
+bool MayLoseWrites(EtcdStart start, std::span<const MemberView> members);
+
 }  // namespace eshuf

@@ -11,7 +11,9 @@
 #include "cluster/coordinator/context/context.h"
 #include "cluster/coordinator/context/shelf_keeper.h"
 #include "cluster/coordinator/probes/reach.h"
+#include "cluster/coordinator/restore/forced_starts.h"
 #include "cluster/coordinator/restore/revocations.h"
+#include "cluster/coordinator/restore/use_marks.h"
 #include "cluster/coordinator/source/withdrawn_roots.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/task_group.h"
@@ -100,6 +102,9 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Disk& disk, Listener& rpc_lis
                         SplitAddress(http_listener.address()).port};
   Presence presence(coordinator, board, JoinAddress(api));
 
+  ForcedStartWatch forced_starts(coordinator);
+  co_await forced_starts.Load();
+
   ChangeGate changes(host, catalog);
   router.set_before_change(std::bind_front(&ChangeGate::Admit, &changes));
   router.Add("GET", "/healthz", Access::kOpen, coordinator, Health);
@@ -109,6 +114,7 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Disk& disk, Listener& rpc_lis
   AddDatasetRoutes(coordinator);
   AddSharingRoutes(coordinator);
   AddTeamRoutes(coordinator);
+  AddConfirmationRoute(coordinator);
   AddWorkerRoutes(coordinator, presence);
   AddBackupRoutes(coordinator);
   AddOrphanRoutes(coordinator);
@@ -128,6 +134,8 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Disk& disk, Listener& rpc_lis
   services.Spawn(ServeGarbage(coordinator));
   services.Spawn(KeepShelf(coordinator));
   services.Spawn(KeepExchangingRevocations(coordinator));
+  services.Spawn(KeepMarkingDisks(coordinator));
+  services.Spawn(forced_starts.Run());
   services.Spawn(ResolveOldRoots(coordinator));
   services.Spawn(ServePresentRoots(coordinator));
   services.Spawn(ServeLoadApi(coordinator));

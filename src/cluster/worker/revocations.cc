@@ -1,4 +1,4 @@
-// Keeps the hashes of revoked tokens, so that metadata from a backup cannot bring one back.
+// Keeps the hashes of revoked tokens, so that a restore can leave them out.
 #include "cluster/protocol/revocations.h"
 
 #include <fmt/ranges.h>
@@ -8,7 +8,7 @@
 #include <iterator>
 
 #include "cluster/protocol/revocations.pb.h"
-#include "cluster/store/witness_file.h"
+#include "cluster/store/use_mark_file.h"
 #include "cluster/worker/services.h"
 
 namespace eshuf {
@@ -111,8 +111,8 @@ class Revocations {
 
 Task<> ServeRevocations(WorkerContext& worker) {
   Revocations revocations(worker);
-  WitnessFile witnesses(worker.host, worker.disk);
-  worker.server.Handle(witnesses, &WitnessFile::Exchange);
+  UseMarkFile mark(worker.host, worker.disk);
+  worker.server.Handle(mark, &UseMarkFile::Exchange);
   worker.server.Handle(revocations, &Revocations::Exchange);
   worker.server.Handle(revocations, &Revocations::Sum);
   co_await Forever();

@@ -19,7 +19,7 @@
 #include "cluster/coordinator/restore/former_workers.h"
 #include "cluster/coordinator/restore/removed_jobs.h"
 #include "cluster/coordinator/restore/revocations.h"
-#include "cluster/coordinator/restore/witness_list.h"
+#include "cluster/coordinator/restore/use_marks.h"
 #include "cluster/reader/fresh_answers.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
@@ -69,9 +69,6 @@ Task<std::string> AddPage(CoordinatorContext& coordinator, std::string name,
   const auto revision = static_cast<int64_t>(ParseId(name.substr(0, dot)).value_or(0));
   if (is_first) {
     co_await RequireNotLost(coordinator);
-    // A deletion, since a full etcd takes nothing else.
-    MetaTransaction note{.deletes = {keys::Of(keys::kNoBackup)}};
-    if (co_await meta.Get(note.deletes.front())) co_await meta.Commit(std::move(note));
   } else if (revision <= 0 || dot == std::string::npos) {
     throw Error(ErrorKind::kInvalid, "a page is '{}', or the `next` of another", kFirstPage);
   }
@@ -104,7 +101,10 @@ Task<HttpResponse> Backup(CoordinatorContext& coordinator, const ApiCall& call) 
       co_await Within(coordinator.host, kRegisterPatience, "the register of workers",
                       CountMachines(coordinator.host, coordinator.fleet.roster));
   backup["machines"] = machines;
-  if (!backup.contains("next")) co_await NoteWorkersOfBackup(coordinator, machines);
+  if (!backup.contains("next")) {
+    std::set<uint64_t> marked;
+    (void)co_await Try(MarkDisks(coordinator, marked));  // etcd may be full.
+  }
   HttpResponse response;
   co_await coordinator.host.Offload([&] {
     backup["sha256"] = Hex(Sha256(backup["entries"].dump()));
@@ -114,18 +114,15 @@ Task<HttpResponse> Backup(CoordinatorContext& coordinator, const ApiCall& call) 
 }
 
 // `gathered` is when the workers were last asked, which serves many steps of a restore.
-Task<> LeaveOutRevoked(CoordinatorContext& coordinator, const FormerCluster& counted,
-                       std::optional<Instant>& gathered, RestoreStep& step) {
+Task<> LeaveOutRevoked(CoordinatorContext& coordinator, std::optional<Instant>& gathered,
+                       RestoreStep& step) {
   if (step.first) gathered.reset();
   const auto gives_access = [](const MetaTransaction::Put& entry) {
     return entry.key.starts_with(keys::kTokens) || IsRevocable(entry.key, entry.value);
   };
   if (std::ranges::none_of(step.entries, gives_access)) co_return;
   if (!gathered || coordinator.host.Now() - *gathered > kRevokedLasts) {
-    FormerCluster former =
-        co_await ReadFormerCluster(coordinator.catalog.meta, step.entries, counted);
-    former.provisional = true;
-    co_await GatherRevocations(coordinator, former);
+    co_await GatherRevocations(coordinator);
     gathered = coordinator.host.Now();
   }
   const std::set<std::string>& revoked = coordinator.catalog.teams.table().revoked();
@@ -145,7 +142,7 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator,
                                    std::optional<Instant>& gathered, const ApiCall& call) {
   Catalog& catalog = coordinator.catalog;
   const nlohmann::json body = call.Json();
-  CheckFields(body, {"sha256", "entries", "machines", "recounted", "first", "last", "afresh"});
+  CheckFields(body, {"sha256", "entries", "machines", "first", "last", "afresh"});
   if (body.value("afresh", false)) {
     CheckFields(body, {"afresh"});
     co_await RequireOneCluster(coordinator, nullptr);
@@ -172,33 +169,20 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator,
   // It may have been ended since, and would keep its worker from draining at a notice.
   std::erase_if(step.entries,
                 [](const auto& one) { return one.key.starts_with(keys::kMaintenance); });
-  const FormerCluster counted{.machines = NumberField(body, "machines", 0, UINT32_MAX).value_or(0),
-                              .recounted = body.value("recounted", false)};
-  co_await LeaveOutRevoked(coordinator, counted, gathered, step);
+  co_await LeaveOutRevoked(coordinator, gathered, step);
   bool taken = co_await Restore(catalog.unfenced, std::move(step));
   for (const std::string& key : joined) co_await DropPieces(catalog.unfenced, key);
-  bool unwitnessed = false;
   if (taken && last) {
-    const BackupEntries none;
-    FormerCluster former = co_await ReadFormerCluster(catalog.meta, none, counted);
-    if (former.machines == 0) former.machines = co_await MachinesThatDatasetsShow(catalog.meta);
-    if (!co_await RemoveRevivedJobs(coordinator, former))
+    co_await GatherRevocations(coordinator);
+    if (!co_await RemoveRevivedJobs(coordinator, catalog.unfenced, ""))
       co_return JsonResponse({{"entries", count}, {"again", true}});
-    const auto is_back = [&](const pb::Register::Worker& worker) {
-      return coordinator.fleet.roster.IsLive(WorkerId(worker.id()));
-    };
-    unwitnessed = former.workers.workers_size() > 0 &&
-                  std::ranges::none_of(former.workers.workers(), is_back);
+    const pb::Register former = co_await ReadFormerWorkers(catalog.meta);
     co_await UpdateDrains(coordinator, former);
     // A worker may have come since the earlier steps, and told of entries that were not yet there.
     co_await catalog.teams.table().Refresh();
     co_await ApplyRevocations(catalog.unfenced, catalog.teams.table().revoked());
     co_await catalog.teams.PartKeptTokensFromMakers();
-    Teams unfenced(catalog.unfenced);
-    co_await unfenced.RemoveRevived();
     co_await RegisterAbsentWorkers(coordinator, former);
-    if (counted.machines == 0 || counted.recounted) former.machines = former.workers.workers_size();
-    co_await NoteBackup(catalog.unfenced, former);  // It may be restored again.
     RestoreStep end{.backup = backup,
                     .first = false,
                     .note = catalog.events.Note(ClusterEvent(call.actor(), "restored", backup))};
@@ -206,11 +190,10 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator,
         {keys::Of(keys::kRestoreTime), std::to_string(coordinator.host.UnixSeconds())});
     taken = co_await Restore(catalog.unfenced, std::move(end));
     // So that each worker soon has what only the others knew.
-    (void)co_await Try(ExchangeRevocations(coordinator));
+    co_await ShareRevocations(coordinator);
     co_await coordinator.host.Sleep(kTrustFor);  // Until no coordinator remembers a refusal.
   }
-  co_return JsonResponse(
-      {{"entries", count}, {"ended_before", !taken}, {"unwitnessed", unwitnessed}});
+  co_return JsonResponse({{"entries", count}, {"ended_before", !taken}});
 }
 
 }  // namespace

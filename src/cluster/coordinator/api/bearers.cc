@@ -30,7 +30,9 @@ Task<std::string> ConfirmBearer(ReadContext& reads, pb::Bearer bearer) {
   const std::optional<Principal> holder =
       co_await reads.coordinator.gatekeeper.HolderOf(bearer.token_hash());
   if (!holder)
-    throw Error(ErrorKind::kDenied, "the token that this was given for is revoked, or has expired");
+    throw Error(ErrorKind::kDenied,
+                "the token that this was given for is revoked or has expired, or its team is "
+                "closed after a restore");
   if (bearer.job() == 0) co_return holder->team.name();
   const pb::JobRecord job = co_await reads.epochs.Record(JobId(bearer.job()));
   if (!holder->Sees(job) || ShareOf(*holder, job) != bearer.share()) {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "cluster/coordinator/catalog/keys.h"
-#include "cluster/coordinator/restore/witness_list.h"
+#include "cluster/coordinator/restore/use_marks.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {

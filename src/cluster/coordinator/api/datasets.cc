@@ -6,6 +6,7 @@
 
 #include "cluster/coordinator/api/changes.h"
 #include "cluster/coordinator/api/services.h"
+#include "cluster/coordinator/catalog/closed_teams.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/withheld.h"
 #include "cluster/coordinator/cleanup/withdrawn_jobs.h"
@@ -19,7 +20,12 @@ namespace {
 
 Task<nlohmann::json> Describe(Datasets& datasets, const Principal& caller,
                               const pb::DatasetRecord& dataset,
-                              const std::set<std::string>& damaged) {
+                              const std::set<std::string>& damaged,
+                              const std::set<std::string>& closed) {
+  std::vector<std::string> readers;
+  for (const std::string& reader : dataset.shared_with()) {
+    if (!closed.contains(reader) && !closed.contains(dataset.team())) readers.push_back(reader);
+  }
   const bool own = dataset.team() == caller.team.name();
   const bool ready = dataset.state() == pb::DatasetRecord::READY;
   nlohmann::json json = {{"name", own ? dataset.name() : dataset.team() + '/' + dataset.name()},
@@ -28,7 +34,7 @@ Task<nlohmann::json> Describe(Datasets& datasets, const Principal& caller,
                          {"state", ready ? "ready" : "uploading"},
                          {"parts", dataset.parts()},
                          {"created", dataset.created()},
-                         {"shared_with", dataset.shared_with()}};
+                         {"shared_with", readers}};
   if (ready) {
     if (damaged.contains(IdText(dataset.id()))) json["state"] = "damaged";
     const pb::DatasetContents& contents = dataset.contents();
@@ -53,10 +59,11 @@ Task<nlohmann::json> Describe(Datasets& datasets, const Principal& caller,
 Task<HttpResponse> List(Catalog& catalog, const ApiCall& call) {
   Datasets& datasets = catalog.datasets;
   const std::set<std::string> damaged = co_await ReadDamaged(catalog.meta);
+  const std::set<std::string> closed = co_await ListClosedTeams(catalog.meta);
   nlohmann::json json = {{"datasets", nlohmann::json::array()},
                          {"uploads", nlohmann::json::array()}};
   for (const StoredDataset& dataset : co_await datasets.List(call.caller)) {
-    nlohmann::json one = co_await Describe(datasets, call.caller, dataset.record, damaged);
+    nlohmann::json one = co_await Describe(datasets, call.caller, dataset.record, damaged, closed);
     json[dataset->state() == pb::DatasetRecord::READY ? "datasets" : "uploads"].push_back(
         std::move(one));
   }
@@ -66,7 +73,9 @@ Task<HttpResponse> List(Catalog& catalog, const ApiCall& call) {
 Task<HttpResponse> Get(Catalog& catalog, const ApiCall& call) {
   const StoredDataset dataset = co_await catalog.datasets.Find(call.caller, call.arguments[0]);
   const std::set<std::string> damaged = co_await ReadDamaged(catalog.meta);
-  co_return JsonResponse(co_await Describe(catalog.datasets, call.caller, dataset.record, damaged));
+  const std::set<std::string> closed = co_await ListClosedTeams(catalog.meta);
+  co_return JsonResponse(
+      co_await Describe(catalog.datasets, call.caller, dataset.record, damaged, closed));
 }
 
 // The jobs that have the dataset's records, or will. Those that the caller may not see are counted.
@@ -94,7 +103,7 @@ Task<nlohmann::json> DescribeHolders(Catalog& catalog, const Principal& caller, 
 Task<HttpResponse> SettleRemoval(CoordinatorContext& coordinator, const Principal& caller,
                                  nlohmann::json answer) {
   const OwnerId id(StoredId(answer.at("id").get<std::string>()));
-  co_await ConfirmRemovals(coordinator);
+  co_await ShareRevocations(coordinator);
   answer.update(co_await DescribeHolders(coordinator.catalog, caller, id));
   co_return JsonResponse(answer);
 }
@@ -139,10 +148,7 @@ Task<HttpResponse> Keep(CoordinatorContext& coordinator, const ApiCall& call) {
 void AddDatasetRoutes(CoordinatorContext& coordinator) {
   coordinator.router.Add("GET", "/v1/datasets", Access::kRead, coordinator.catalog, List);
   coordinator.router.Add("GET", "/v1/datasets/{}", Access::kRead, coordinator.catalog, Get);
-  coordinator.router.Add("DELETE", "/v1/datasets/{}", Access::kWrite,
-                         [&coordinator](const ApiCall& call) {
-                           return ConfirmingAbsence(coordinator, Remove(coordinator, call));
-                         });
+  coordinator.router.Add("DELETE", "/v1/datasets/{}", Access::kWrite, coordinator, Remove);
   coordinator.router.Add("POST", "/v1/datasets/{}/keep", Access::kAdmin, coordinator, Keep);
 }
 

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "cluster/coordinator/api/services.h"
+#include "cluster/coordinator/catalog/closed_teams.h"
 #include "cluster/coordinator/catalog/quota.h"
 #include "cluster/coordinator/heal/report.h"
 #include "cluster/coordinator/probes/paths.h"
@@ -104,8 +105,8 @@ class Look {
     }
     health_["metadata"] = {{"quorum", quorum}, {"full", full}, {"members", listed}};
     if (!quorum) co_return;
-    for (const auto step :
-         {&Look::Teams, &Look::Losses, &Look::Withheld, &Look::Sources, &Look::Healing}) {
+    for (const auto step : {&Look::Teams, &Look::Losses, &Look::Closed, &Look::Withheld,
+                            &Look::Sources, &Look::Healing}) {
       const Result<> done = co_await Try((this->*step)());
       if (!done.ok()) Problem("{}", done.error().what());
     }
@@ -288,6 +289,15 @@ class Look {
     } else {
       found.ThrowIfFailed();
     }
+  }
+
+  Task<> Closed() {
+    const std::set<std::string> closed = co_await ListClosedTeams(coordinator_->catalog.meta);
+    if (closed.empty()) co_return;
+    Problem(
+        "teams that are closed, since the metadata has gone back in time: {}. `eshuf team list` "
+        "shows them; give each to `eshuf team confirm`",
+        closed.size());
   }
 
   // Every team sees the problems, so they name no dataset.

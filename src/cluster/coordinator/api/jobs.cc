@@ -155,9 +155,7 @@ class JobApi {
     router.Add("GET", "/v1/jobs", Access::kRead, *this, &JobApi::List);
     router.Add("GET", "/v1/jobs/{}", Access::kRead, *this, &JobApi::Get);
     router.Add("POST", "/v1/jobs/{}/cancel", Access::kWrite, *this, &JobApi::Cancel);
-    router.Add("DELETE", "/v1/jobs/{}", Access::kWrite, [this](const ApiCall& call) {
-      return ConfirmingAbsence(*coordinator_, Remove(call));
-    });
+    router.Add("DELETE", "/v1/jobs/{}", Access::kWrite, *this, &JobApi::Remove);
   }
 
  private:
@@ -377,6 +375,10 @@ class JobApi {
 
   [[nodiscard]] nlohmann::json Status(const Record& job, const pb::JobProgress& progress) const {
     nlohmann::json json = Describe(job);
+    if (IsActive(job) && board_->closed_teams().contains(job.team())) {
+      json["waiting_for"] = fmt::format("`eshuf team confirm {}`", job.team());
+      return json;
+    }
     if (job.state() == Record::QUEUED) {
       json["waiting_for"] = dispatcher_->WhyQueued(JobId(job.id()));
       return json;
@@ -438,7 +440,7 @@ class JobApi {
   Task<HttpResponse> Remove(const ApiCall& call) {
     if (const auto earlier = co_await EarlierAnswer(coordinator_->catalog.meta, call)) {
       co_await TellOfRemoval(*coordinator_, JobId(StoredId(earlier->at("job").get<std::string>())));
-      (void)co_await Try(ExchangeRevocations(*coordinator_));
+      co_await ShareRevocations(*coordinator_);
       co_return JsonResponse(*earlier);
     }
     for (;;) {
@@ -447,7 +449,8 @@ class JobApi {
       if (co_await jobs_->Remove(job, call.actor())) {
         if (IsActive(job.record)) Stop(job.record);
         co_await TellOfRemoval(*coordinator_, JobId(job->id()));
-        if (!job->shared_with().empty()) (void)co_await Try(ExchangeRevocations(*coordinator_));
+        if (!job->shared_with().empty() || IsAborted(job.record))
+          co_await ShareRevocations(*coordinator_);
         co_return JsonResponse({{"job", IdText(job->id())}, {"removed", true}});
       }
     }

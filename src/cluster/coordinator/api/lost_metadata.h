@@ -10,7 +10,7 @@ namespace eshuf {
 // Whether the metadata has never been used, while some disk shows that the cluster has.
 Task<bool> IsMetadataLost(CoordinatorContext& coordinator);
 
-// Throws kUnavailable while it is. Notes that a new cluster has no backup yet.
+// Throws kUnavailable while it is.
 Task<> RequireMetadata(CoordinatorContext& coordinator);
 
 // Accepts the loss.

@@ -31,6 +31,7 @@ void AddStatusPage(Router& router);
 void AddDatasetRoutes(CoordinatorContext& coordinator);
 void AddSharingRoutes(CoordinatorContext& coordinator);
 void AddTeamRoutes(CoordinatorContext& coordinator);
+void AddConfirmationRoute(CoordinatorContext& coordinator);
 void AddWorkerRoutes(CoordinatorContext& coordinator, Presence& presence);
 void AddBackupRoutes(CoordinatorContext& coordinator);
 void AddOrphanRoutes(CoordinatorContext& coordinator);

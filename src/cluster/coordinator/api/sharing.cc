@@ -5,6 +5,7 @@
 
 #include "cluster/coordinator/api/changes.h"
 #include "cluster/coordinator/api/services.h"
+#include "cluster/coordinator/catalog/closed_teams.h"
 #include "cluster/coordinator/catalog/grants.h"
 #include "cluster/coordinator/cleanup/withdrawn_jobs.h"
 #include "cluster/coordinator/restore/revocations.h"
@@ -12,16 +13,9 @@
 namespace eshuf {
 namespace {
 
-std::string KeyOf(const pb::DatasetRecord& one) { return keys::Of(keys::kDatasets, one.id()); }
-std::string KeyOf(const pb::JobRecord& job) { return keys::Of(keys::kJobs, job.team(), job.id()); }
-
-template <typename Table>
-Task<> SettleUnsharing(Table& table, CoordinatorContext& coordinator, const ApiCall& call) {
+Task<> SettleUnsharing(CoordinatorContext& coordinator) {
   co_await FailWithdrawnJobs(coordinator);
-  auto thing = co_await Try(table.Find(call.caller, call.arguments[0]));
-  if (thing.Is(ErrorKind::kNotFound)) co_return co_await ExchangeRevocations(coordinator);
-  call.caller.MustOwn(thing.value().record);
-  co_await ConfirmWithdrawal(coordinator, KeyOf(thing.value().record), call.arguments[1]);
+  co_await ShareRevocations(coordinator);
 }
 
 // `table` is the catalog's datasets or jobs.
@@ -31,7 +25,7 @@ Task<HttpResponse> SetSharing(Table& table, CoordinatorContext& coordinator, con
   const std::string& team = call.arguments[1];
   const bool share = call.request.method == "PUT";
   if (auto earlier = co_await EarlierAnswer(coordinator.catalog.meta, call)) {
-    if (!share) co_await SettleUnsharing(table, coordinator, call);
+    if (!share) co_await SettleUnsharing(coordinator);
     co_return JsonResponse(*earlier);
   }
   for (;;) {
@@ -39,23 +33,20 @@ Task<HttpResponse> SetSharing(Table& table, CoordinatorContext& coordinator, con
     call.caller.MustOwn(thing.record);
     std::set<std::string> readers(thing->shared_with().begin(), thing->shared_with().end());
     if (share) {
+      co_await RefuseIfClosed(coordinator.catalog.meta, thing->team());
       readers.insert(team);
     } else if (readers.erase(team) == 0) {
       co_await teams.Get(team);  // A misspelt name must not look like a success.
     }
     MetaTransaction ended =
         SetGrants(thing.record, {readers.begin(), readers.end()}, coordinator.host.Random());
-    if (share) {
-      co_await teams.table().Refresh();
-      PassSweeps(thing.record, teams.table().revoked());
-      ended = co_await teams.BeginGift(team, std::move(ended));
-    }
+    if (share) ended = co_await teams.BeginGift(team, std::move(ended));
     const nlohmann::json answer{{"shared_with", readers}};
     ended = WithAnswer(call, answer, std::move(ended));
     const Event event =
         kEventOf(call.actor(), thing.record, share ? "shared" : "unshared", "with " + team);
     if (!co_await table.Replace(thing, coordinator.catalog.events.Note(event, ended))) continue;
-    if (!share) co_await SettleUnsharing(table, coordinator, call);
+    if (!share) co_await SettleUnsharing(coordinator);
     co_return JsonResponse(answer);
   }
 }

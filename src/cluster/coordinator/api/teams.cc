@@ -5,7 +5,9 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/coordinator/api/changes.h"
+#include "cluster/coordinator/api/new_tokens.h"
 #include "cluster/coordinator/api/services.h"
+#include "cluster/coordinator/catalog/closed_teams.h"
 #include "cluster/coordinator/catalog/grants.h"
 #include "cluster/coordinator/catalog/quota.h"
 #include "cluster/coordinator/catalog/tokens.h"
@@ -59,16 +61,6 @@ const std::string& OwnTeam(const ApiCall& call) {
   return team;
 }
 
-nlohmann::json Describe(std::string_view hash, const pb::TokenRecord& token) {
-  nlohmann::json json{{"token_id", TokenId(hash)},
-                      {"read_only", token.read_only()},
-                      {"created", token.created()},
-                      {"label", token.label()}};
-  if (!token.maker().empty()) json["maker"] = TokenId(token.maker());
-  if (token.expires() != 0) json["expires"] = token.expires();
-  return json;
-}
-
 MetaTransaction NoteTeam(CoordinatorContext& coordinator, const ApiCall& call, std::string action,
                          const pb::TeamRecord& team, MetaTransaction with = {}) {
   return coordinator.catalog.events.Note({.by = call.actor(),
@@ -77,47 +69,6 @@ MetaTransaction NoteTeam(CoordinatorContext& coordinator, const ApiCall& call, s
                                           .subject = team.name(),
                                           .detail = Describe(team).dump()},
                                          std::move(with));
-}
-
-std::string TokenFrom(CoordinatorContext& coordinator, const ApiCall& call,
-                      const std::string& seed) {
-  return TeamToken(call.caller.token_hash + ':' + seed, coordinator.options.secret);
-}
-
-// An answer is stored, so it has the token's seed in place of the token.
-HttpResponse WithToken(CoordinatorContext& coordinator, const ApiCall& call,
-                       nlohmann::json answer) {
-  const std::string token = TokenFrom(coordinator, call, answer.at("token"));
-  if (answer.at("token_id") != TokenId(HashOfToken(token))) {
-    throw Error(ErrorKind::kConflict, "this request was first sent with another token");
-  }
-  answer["token"] = token;
-  return JsonResponse(answer);
-}
-
-struct NewToken {
-  std::string hash;
-  pb::TokenRecord record;
-  nlohmann::json answer;  // For WithToken.
-  Event event;
-};
-
-NewToken MakeToken(CoordinatorContext& coordinator, const ApiCall& call, pb::TokenRecord record) {
-  std::string seed = IdText(coordinator.host.Random());
-  seed += IdText(coordinator.host.Random());
-  const std::string hash = HashOfToken(TokenFrom(coordinator, call, seed));
-  record.set_maker(call.caller.admin ? std::string(kAdminTeam) : call.caller.token_hash);
-  record.set_created(coordinator.host.UnixSeconds());
-  nlohmann::json answer = Describe(hash, record);
-  answer.update({{"team", record.team()}, {"token", seed}});
-  const Event event{
-      .by = call.actor(),
-      .team = record.team(),
-      .action = "token.made",
-      .subject = TokenId(hash),
-      .detail = fmt::format("{}{}{}", record.read_only() ? "read-only" : "read and write",
-                            record.label().empty() ? "" : "; ", record.label())};
-  return {.hash = hash, .record = record, .answer = answer, .event = event};
 }
 
 StoredTeam NewTeam(Host& host, const std::string& name) {
@@ -133,8 +84,6 @@ Task<HttpResponse> Add(CoordinatorContext& coordinator, const ApiCall& call) {
     co_return WithToken(coordinator, call, *earlier);
   StoredTeam team = NewTeam(coordinator.host, body.value("name", ""));
   co_await ApplySettings(body, team.record, coordinator.host);
-  co_await coordinator.catalog.teams.table().Refresh();
-  PassSweeps(team.record, coordinator.catalog.teams.table().revoked());
   pb::TokenRecord first;
   first.set_team(team->name());
   NewToken token = MakeToken(coordinator, call, first);
@@ -150,26 +99,20 @@ Task<HttpResponse> Add(CoordinatorContext& coordinator, const ApiCall& call) {
   co_return WithToken(coordinator, call, token.answer);
 }
 
-// Returns once no coordinator accepts what was revoked, and no restore can bring it back.
-Task<> Settle(CoordinatorContext& coordinator, Task<> confirmation) {
+// Returns once no coordinator accepts what was revoked.
+Task<> SettleRevocations(CoordinatorContext& coordinator) {
   const Instant forgotten = coordinator.host.Now() + kTrustFor;
   co_await FailWithdrawnJobs(coordinator);
-  const Result<> recorded = co_await Try(std::move(confirmation));
+  co_await ShareRevocations(coordinator);
   co_await coordinator.host.Sleep(forgotten - coordinator.host.Now());
-  recorded.ThrowIfFailed();
-}
-
-Task<> SettleRevocations(CoordinatorContext& coordinator) {
-  return Settle(coordinator, ExchangeRevocations(coordinator));
 }
 
 Task<HttpResponse> Change(CoordinatorContext& coordinator, const ApiCall& call) {
   const nlohmann::json body = call.Json();
   // A repeated request cannot tell whether an earlier one withdrew a root.
   const auto settle = [&] {
-    if (!body.contains("roots")) return coordinator.host.Sleep(kTrustFor);
-    const std::string& name = call.arguments[0];
-    return Settle(coordinator, ConfirmWithdrawal(coordinator, keys::Of(keys::kTeams, name), name));
+    return body.contains("roots") ? SettleRevocations(coordinator)
+                                  : coordinator.host.Sleep(kTrustFor);
   };
   if (auto earlier = co_await EarlierAnswer(coordinator.catalog.meta, call)) {
     co_await settle();
@@ -177,9 +120,12 @@ Task<HttpResponse> Change(CoordinatorContext& coordinator, const ApiCall& call) 
   }
   for (;;) {
     StoredTeam team = co_await coordinator.catalog.teams.Get(call.arguments[0]);
+    const std::vector<std::string> before(team->roots().begin(), team->roots().end());
     const MetaTransaction ended = co_await ApplySettings(body, team.record, coordinator.host);
-    co_await coordinator.catalog.teams.table().Refresh();
-    PassSweeps(team.record, coordinator.catalog.teams.table().revoked());
+    const auto had = [&](const std::string& root) { return IsUnderAny(root, before); };
+    if (!std::ranges::all_of(team->roots(), had)) {
+      co_await RefuseIfClosed(coordinator.catalog.meta, team->name());
+    }
     MetaTransaction note = NoteTeam(coordinator, call, "team.changed", team.record, ended);
     if (body.contains("roots")) note.puts.push_back({keys::Of(keys::kRootsSet), ""});
     if (!co_await coordinator.catalog.teams.Put(team,
@@ -199,12 +145,15 @@ Task<HttpResponse> List(CoordinatorContext& coordinator, const ApiCall& call) {
   } else {
     usages[own] = co_await MeasureUsage(meta, own);
   }
+  const std::set<std::string> closed = co_await ListClosedTeams(meta);
   nlohmann::json teams = nlohmann::json::array();
   for (const StoredTeam& team : co_await coordinator.catalog.teams.List()) {
     if (!call.caller.admin && team->name() != own) continue;
     const Usage usage = usages[team->name()];
     teams.push_back(Describe(team.record));
     teams.back().update({{"stored_bytes", usage.stored_bytes}, {"jobs", usage.jobs}});
+    teams.back()["closed"] = closed.contains(team->name());
+    if (closed.contains(team->name())) teams.back()["roots"] = nlohmann::json::array();
   }
   co_return JsonResponse({{"teams", teams}});
 }
@@ -263,8 +212,11 @@ Task<HttpResponse> ListTokens(CoordinatorContext& coordinator, const ApiCall& ca
   Teams& teams = coordinator.catalog.teams;
   co_await teams.Get(OwnTeam(call));
   nlohmann::json tokens = nlohmann::json::array();
+  if (co_await IsClosed(coordinator.catalog.meta, OwnTeam(call))) {
+    co_return JsonResponse({{"tokens", tokens}});
+  }
   for (const auto& [hash, token] : co_await teams.Tokens(OwnTeam(call))) {
-    tokens.push_back(Describe(hash, token));
+    tokens.push_back(DescribeToken(hash, token));
   }
   co_return JsonResponse({{"tokens", tokens}});
 }
@@ -307,15 +259,10 @@ void AddTeamRoutes(CoordinatorContext& coordinator) {
   router.Add("POST", "/v1/teams", Access::kAdmin, coordinator, Add);
   router.Add("GET", "/v1/teams", Access::kRead, coordinator, List);
   router.Add("PATCH", "/v1/teams/{}", Access::kAdmin, coordinator, Change);
-  router.Add("DELETE", "/v1/teams/{}", Access::kAdmin, [&coordinator](const ApiCall& call) {
-    return ConfirmingAbsence(coordinator, Remove(coordinator, call));
-  });
+  router.Add("DELETE", "/v1/teams/{}", Access::kAdmin, coordinator, Remove);
   router.Add("POST", "/v1/teams/{}/tokens", Access::kWrite, coordinator, AddToken);
   router.Add("GET", "/v1/teams/{}/tokens", Access::kWrite, coordinator, ListTokens);
-  router.Add("DELETE", "/v1/teams/{}/tokens/{}", Access::kWrite,
-             [&coordinator](const ApiCall& call) {
-               return ConfirmingAbsence(coordinator, Revoke(coordinator, call));
-             });
+  router.Add("DELETE", "/v1/teams/{}/tokens/{}", Access::kWrite, coordinator, Revoke);
 }
 
 }  // namespace eshuf

@@ -10,7 +10,7 @@
 #include "cluster/coordinator/heal/report.h"
 #include "cluster/coordinator/http/fields.h"
 #include "cluster/coordinator/restore/revocations.h"
-#include "cluster/coordinator/restore/witness_list.h"
+#include "cluster/coordinator/restore/use_marks.h"
 
 namespace eshuf {
 namespace {
@@ -75,9 +75,9 @@ Task<HttpResponse> List(CoordinatorContext& coordinator, const ApiCall& call) {
   co_return JsonResponse({{"workers", workers}, {"slowest", slowest}});
 }
 
-Task<> ConfirmDrain(CoordinatorContext& coordinator, Presence& presence) {
+Task<> SpreadDrain(CoordinatorContext& coordinator, Presence& presence) {
   co_await presence.HaveAllLook();
-  co_await ConfirmRemovals(coordinator);
+  co_await ShareRevocations(coordinator);
 }
 
 Task<HttpResponse> SetDraining(CoordinatorContext& coordinator, Presence& presence,
@@ -86,7 +86,7 @@ Task<HttpResponse> SetDraining(CoordinatorContext& coordinator, Presence& presen
   const bool drain = call.request.method == "PUT";
   MetaStore& meta = coordinator.catalog.meta;
   if (auto earlier = co_await EarlierAnswer(meta, call)) {
-    co_await ConfirmDrain(coordinator, presence);
+    co_await SpreadDrain(coordinator, presence);
     co_return JsonResponse(*earlier);
   }
   co_await coordinator.fleet.roster.Settled();
@@ -104,7 +104,7 @@ Task<HttpResponse> SetDraining(CoordinatorContext& coordinator, Presence& presen
     change.deletes.push_back(EarlyDrain(id, drain).key);
   } else {
     // After a loss of the metadata, only the workers have the earlier marks.
-    (void)co_await Try(ExchangeRevocations(coordinator));
+    co_await ShareRevocations(coordinator);
     change.puts.push_back(EarlyDrain(id, drain));
   }
   co_await AddDrainMark(meta, id, drain, change);
@@ -112,7 +112,7 @@ Task<HttpResponse> SetDraining(CoordinatorContext& coordinator, Presence& presen
   change = WithAnswer(call, answer, std::move(change));
   const Event event = ClusterEvent(call.actor(), drain ? "drain" : "undrain", name);
   co_await meta.Commit(coordinator.catalog.events.Note(event, std::move(change)));
-  co_await ConfirmDrain(coordinator, presence);
+  co_await SpreadDrain(coordinator, presence);
   co_return JsonResponse(answer);
 }
 

@@ -11,6 +11,7 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/coordinator/catalog/closed_teams.h"
 #include "cluster/coordinator/catalog/keys.h"
 
 namespace eshuf {
@@ -212,12 +213,12 @@ Task<bool> Restore(MetaStore& meta, RestoreStep step) {
   co_await PutEntries(meta, step, *under_way);
   if (!step.last) co_return true;
   co_await DeletePieces(meta, keys::Of(keys::kPieces));
+  if (!co_await CloseAllTeams(meta, *under_way)) throw Overtaken();
   MetaTransaction end = std::move(step.note);
   end.conditions.push_back(*under_way);
   end.puts.push_back({keys::Of(keys::kFreed), ""});
   end.puts.push_back({keys::Of(keys::kLastRestore), step.backup});
-  end.deletes = {under_way->key, keys::Of(keys::kWorkersAtBackup), keys::Of(keys::kRestoredWhole),
-                 keys::Of(keys::kNoBackup)};
+  end.deletes = {under_way->key, keys::Of(keys::kWorkersAtBackup), keys::Of(keys::kRestoredWhole)};
   if (co_await meta.Commit(std::move(end))) co_return true;
   throw Overtaken();
 }

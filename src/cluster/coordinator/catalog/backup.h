@@ -39,7 +39,7 @@ struct RestoreStep {
 // No entry is ever overwritten, and none is stored after the step that completes them, so any step
 // may be repeated, also once entries have been deleted again. False if this backup's restore had
 // ended before. Throws kConflict if the catalog has records from anywhere else, or has lost the
-// earlier steps.
+// earlier steps. The last step closes all teams.
 Task<bool> Restore(MetaStore& meta, RestoreStep step);
 
 // The `count` pieces that were restored for this key, end to end.

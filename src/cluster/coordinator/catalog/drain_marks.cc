@@ -21,6 +21,12 @@ Task<uint64_t> CountMarks(MetaStore& meta, std::string worker) {
   co_return count;
 }
 
+Task<> FollowLastOf(MetaStore& meta, const DrainSubject& worker, uint64_t marks) {
+  MetaTransaction change = DrainChange(worker, marks % 2 == 1);
+  change.conditions.push_back({keys::Of(keys::kTokens, Mark(worker.id, marks)), 0});
+  co_await meta.Commit(std::move(change));
+}
+
 }  // namespace
 
 // A drain is known by the revision of its key, so asking again leaves that alone.
@@ -55,11 +61,13 @@ Task<> RenumberEarlyDrains(MetaStore& meta) {
 }
 
 Task<> FollowDrainMarks(MetaStore& meta, DrainSubject worker) {
-  const uint64_t next = co_await CountMarks(meta, worker.id);
-  if (next == 0) co_return;
-  MetaTransaction change = DrainChange(worker, next % 2 == 1);
-  change.conditions.push_back({keys::Of(keys::kTokens, Mark(worker.id, next)), 0});
-  co_await meta.Commit(std::move(change));
+  const uint64_t count = co_await CountMarks(meta, worker.id);
+  if (count > 0) co_await FollowLastOf(meta, worker, count);
+}
+
+Task<> RepeatDrain(MetaStore& meta, DrainSubject worker) {
+  const uint64_t count = co_await CountMarks(meta, worker.id);
+  if (count % 2 == 1) co_await FollowLastOf(meta, worker, count);
 }
 
 }  // namespace eshuf

@@ -29,4 +29,8 @@ Task<> RenumberEarlyDrains(MetaStore& meta);
 // Repeats what the last of the worker's marks stands for, if it has any.
 Task<> FollowDrainMarks(MetaStore& meta, DrainSubject worker);
 
+// The same, but only if that is a drain. A worker that comes back late may bring marks that are
+// older than the drain that they would end.
+Task<> RepeatDrain(MetaStore& meta, DrainSubject worker);
+
 }  // namespace eshuf

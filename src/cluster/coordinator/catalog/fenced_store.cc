@@ -27,7 +27,12 @@ Task<> RequireNoRestore(MetaStore& meta) {
   if (co_await meta.Get(keys::Of(keys::kRestoring))) throw Restoring();
 }
 
+Error FencedStore::Suspended() {
+  return {ErrorKind::kUnavailable, "etcd is being forced to start, and has no quorum yet"};
+}
+
 Task<std::optional<int64_t>> FencedStore::Commit(MetaTransaction transaction) {
+  if (suspended_) throw Suspended();
   std::vector<MetaTransaction::Condition> attempts;
   std::vector<MetaTransaction::Condition> tokens;
   for (const MetaTransaction::Condition& condition : transaction.conditions) {

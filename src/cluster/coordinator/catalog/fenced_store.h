@@ -21,16 +21,20 @@ class FencedStore final : public MetaStore {
  public:
   explicit FencedStore(MetaStore& store) : store_(&store) {}
 
+  // While the teams are yet to be closed after a forced start of etcd, reads and writes of the
+  // catalog throw kUnavailable.
+  void set_suspended(bool suspended) { suspended_ = suspended; }
+
   // Also throws as RequireNoRestore does, and as RequestAttempts::RequireLatest does if one of the
   // conditions is an attempt's, and kUnavailable if one on a token fails. So callers that try again
   // after a conflict do not go on for ever.
   Task<std::optional<int64_t>> Commit(MetaTransaction transaction) override;
 
   Task<std::optional<MetaEntry>> Get(std::string key) override {
-    return store_->Get(std::move(key));
+    return suspended_ ? Refuse<std::optional<MetaEntry>>() : store_->Get(std::move(key));
   }
   Task<MetaListing> List(std::string prefix, int64_t changed_after) override {
-    return store_->List(std::move(prefix), changed_after);
+    return suspended_ ? Refuse<MetaListing>() : store_->List(std::move(prefix), changed_after);
   }
   Task<MetaGlimpse> Glimpse(std::string prefix) override {
     return store_->Glimpse(std::move(prefix));
@@ -51,7 +55,16 @@ class FencedStore final : public MetaStore {
   Task<> Compact(int64_t revision) override { return store_->Compact(revision); }
 
  private:
+  static Error Suspended();
+
+  template <typename Value>
+  static Task<Value> Refuse() {
+    throw Suspended();
+    co_return Value();
+  }
+
   MetaStore* store_;
+  bool suspended_ = false;
 };
 
 }  // namespace eshuf

@@ -35,48 +35,6 @@ std::string HashOf(const auto& record, const pb::Grant& grant) {
   return Hex(Sha256(fmt::format("{}:{}:{}", SubjectOf(record), IdText(grant.id()), grant.name())));
 }
 
-// A sweep goes by name, since a newer backup may have a namesake of what was added again.
-std::string NameOf(const pb::DatasetRecord& one) { return one.team() + "/" + one.name(); }
-std::string NameOf(const pb::JobRecord& job) { return IdText(job.id()); }
-
-// One sweep is for all roots of a team.
-std::string HashOfSweep(const pb::TeamRecord& team, const std::string& /*root*/, uint32_t number) {
-  return Hex(Sha256(fmt::format("root-sweep:{}:{}", team.name(), number)));
-}
-
-std::string HashOfSweep(const auto& shared, const std::string& team, uint32_t number) {
-  return Hex(Sha256(fmt::format("share-sweep:{}:{}:{}", NameOf(shared), team, number)));
-}
-
-std::string HashOfSparing(std::string_view sweep, std::string_view root) {
-  return Hex(Sha256(fmt::format("spared:{}:{}", sweep, root)));
-}
-
-// Whether the sweep names this root, or one that holds it.
-bool Spares(std::string_view sweep, std::string_view root, const std::set<std::string>& revoked) {
-  for (size_t size = root.size(); size > 0; --size) {
-    const bool is_folder = size == root.size() || size == 1 || root[size] == '/';
-    if (is_folder && revoked.contains(HashOfSparing(sweep, root.substr(0, size)))) return true;
-  }
-  return false;
-}
-
-uint32_t CountSweeps(const auto& record, const std::string& name,
-                     const std::set<std::string>& revoked) {
-  uint32_t count = 0;
-  while (revoked.contains(HashOfSweep(record, name, count))) ++count;
-  return count;
-}
-
-bool HasEnded(const auto& record, const pb::Grant& grant, const std::set<std::string>& revoked) {
-  if (revoked.contains(HashOf(record, grant))) return true;
-  for (uint32_t number = grant.sweeps();; ++number) {
-    const std::string sweep = HashOfSweep(record, grant.name(), number);
-    if (!revoked.contains(sweep)) return false;
-    if (!kHasRoots<decltype(record)> || !Spares(sweep, grant.name(), revoked)) return true;
-  }
-}
-
 // `left` are the team's roots that have not ended. An earlier root outlasts the one that held it.
 void AddUncoveredRoots(const pb::TeamRecord& team, std::vector<std::string>& left) {
   const std::vector<std::string> before(team.roots().begin(), team.roots().end());
@@ -123,55 +81,13 @@ template MetaTransaction SetGrants(pb::DatasetRecord&, const std::vector<std::st
 template MetaTransaction SetGrants(pb::JobRecord&, const std::vector<std::string>&, uint64_t);
 template MetaTransaction SetGrants(pb::TeamRecord&, const std::vector<std::string>&, uint64_t);
 
-template <typename Record>
-void PassSweeps(Record& record, const std::set<std::string>& revoked) {
-  for (pb::Grant& grant : *record.mutable_grants()) {
-    grant.set_sweeps(CountSweeps(record, grant.name(), revoked));
-  }
-}
-
-template void PassSweeps(pb::DatasetRecord&, const std::set<std::string>&);
-template void PassSweeps(pb::JobRecord&, const std::set<std::string>&);
-template void PassSweeps(pb::TeamRecord&, const std::set<std::string>&);
-
-// A sweep writes the entry again, so that a grant that is given meanwhile passes it too.
-std::optional<SweepStep> NextSweepStep(const MetaEntry& entry, const std::string& team,
-                                       const std::set<std::string>& revoked) {
-  MetaTransaction change{.conditions = {{entry.key, entry.revision}}};
-  bool completes = false;
-  const bool is_due = WithRecord(entry.key, entry.value, [&](auto& record) {
-    if constexpr (std::is_same_v<decltype(record), pb::DatasetRecord&>) {
-      if (record.state() == pb::DatasetRecord::REMOVED) return false;  // Another may have its name.
-    }
-    const std::set<std::string> names(NamesIn(record).begin(), NamesIn(record).end());
-    const uint32_t number = CountSweeps(record, team, revoked);
-    const std::string sweep = HashOfSweep(record, team, number);
-    if constexpr (kHasRoots<decltype(record)>) {
-      for (const std::string& root : names) {
-        const std::string sparing = HashOfSparing(sweep, root);
-        if (!revoked.contains(sparing)) change.puts.push_back(Revocation(sparing));
-      }
-      if (!change.puts.empty()) return true;
-      for (pb::Grant& grant : *record.mutable_grants()) grant.set_sweeps(number + 1);
-    } else if (names.contains(team)) {
-      return false;
-    }
-    change.puts.push_back(Revocation(sweep));
-    change.puts.push_back({entry.key, Encode(record)});
-    completes = true;
-    return true;
-  });
-  if (!is_due) return std::nullopt;
-  return SweepStep{.change = std::move(change), .completes = completes};
-}
-
 bool ApplyRevocations(std::string_view key, std::string& value,
                       const std::set<std::string>& revoked) {
   return WithRecord(key, value, [&](auto& record) {
     std::vector<std::string> names(NamesIn(record).begin(), NamesIn(record).end());
     bool changed = false;
     for (const auto& [name, grant] : GrantsIn(record)) {
-      if (!HasEnded(record, grant, revoked)) continue;
+      if (!revoked.contains(HashOf(record, grant))) continue;
       std::erase(names, name);
       auto& listed = *record.mutable_grants();
       listed.erase(std::ranges::remove(listed, name, &pb::Grant::name).begin(), listed.end());

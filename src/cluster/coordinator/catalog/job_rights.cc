@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/coordinator/catalog/closed_teams.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/records.h"
 #include "cluster/coordinator/catalog/teams.h"
@@ -92,6 +93,18 @@ std::set<OwnerId> BorrowedDatasets(const pb::JobRecord& job) {
     }
   }
   return borrowed;
+}
+
+Task<Conditions> RequireOpenTeams(MetaStore& meta, const pb::JobRecord& job) {
+  Conditions still_open;
+  if (job.team() == kAdminTeam) co_return still_open;
+  std::set<std::string> teams{job.team()};
+  for (const pb::JobRecord::Input& input : job.datasets()) {
+    const size_t slash = input.name().find('/');
+    if (slash != std::string::npos) teams.insert(input.name().substr(0, slash));
+  }
+  for (const std::string& team : teams) still_open.push_back(co_await RequireOpen(meta, team));
+  co_return still_open;
 }
 
 std::string HashOfCommit(JobId job) { return HashOfToken("commit-of:" + IdText(job)); }

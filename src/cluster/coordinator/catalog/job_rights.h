@@ -30,6 +30,10 @@ std::string HashOfDenial(JobId job);
 // Those of the job's datasets that belong to other teams.
 std::set<OwnerId> BorrowedDatasets(const pb::JobRecord& job);
 
+// As RequireOpen, for the job's team and for those whose datasets it borrows.
+Task<std::vector<MetaTransaction::Condition>> RequireOpenTeams(MetaStore& meta,
+                                                               const pb::JobRecord& job);
+
 // What has been read for earlier jobs of one review.
 using DatasetsSeen = std::map<OwnerId, std::optional<Stored<pb::DatasetRecord>>>;
 

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "cluster/coordinator/catalog/answers.h"
+#include "cluster/coordinator/catalog/closed_teams.h"
 #include "cluster/coordinator/catalog/fenced_store.h"
 #include "cluster/coordinator/catalog/grants.h"
 #include "cluster/coordinator/catalog/job_slots.h"
@@ -412,7 +413,7 @@ Task<Jobs::Replaced> Jobs::ReplacedBy(Record job) {
   co_return replaced;
 }
 
-Task<> Jobs::TrimSeries(std::string prefix, std::function<Task<>(StoredJob&)> announce) {
+Task<> Jobs::TrimSeries(std::string prefix, std::function<Task<>(JobId)> announce) {
   std::vector<StoredJob> committed;
   for (const MetaEntry& entry : (co_await meta_->List(prefix, 0)).entries) {
     std::optional<StoredJob> job = co_await Get(JobId(StoredId(entry.key)));
@@ -435,13 +436,13 @@ Task<> Jobs::TrimSeries(std::string prefix, std::function<Task<>(StoredJob&)> an
   for (StoredJob& job : co_await CommittedAmong(*this, committed[0]->team(), std::move(listed))) {
     committed.push_back(std::move(job));
   }
-  for (StoredJob& job : committed) {
-    if (!IsSucceeded(job.record, committed)) continue;
-    if (announce) co_await announce(job);
+  for (const StoredJob& job : committed) {
+    if (!IsSucceeded(job.record, committed) || co_await IsClosed(*meta_, job->team())) continue;
     if (!co_await Remove(job, Actor(), kBeyondKeepLast)) {
       throw Error(ErrorKind::kConflict, "job {} changed as it was to be removed",
                   IdText(job->id()));
     }
+    if (announce) co_await announce(JobId(job->id()));
   }
 }
 

@@ -121,8 +121,8 @@ class Jobs {
 
   // Removes the epochs that keep_last has made too old, among those whose keys are under `prefix`,
   // which is "catalog/series/HASH/". Moves the keys that an earlier release put elsewhere.
-  // `announce` is awaited before each removal.
-  Task<> TrimSeries(std::string prefix, std::function<Task<>(StoredJob&)> announce = {});
+  // `announce` is awaited after each removal.
+  Task<> TrimSeries(std::string prefix, std::function<Task<>(JobId)> announce = {});
 
  private:
   MetaStore* meta_;

@@ -44,6 +44,7 @@ inline constexpr std::string_view kActive = "catalog/board/job/";  // ID: a JobR
 inline constexpr std::string_view kCoordinators = "catalog/board/coordinator/";  // RUN, on a lease
 inline constexpr std::string_view kDraining = "catalog/board/draining/";         // WORKER
 inline constexpr std::string_view kMaintenance = "catalog/board/maintenance/";   // WORKER: its end
+inline constexpr std::string_view kClosed = "catalog/board/closed/";  // TEAM: see closed_teams.h
 inline constexpr std::string_view kAdmission = "catalog/board/admission";  // At each large start
 
 inline constexpr std::string_view kTeams = "catalog/team/";          // NAME: a TeamRecord
@@ -63,10 +64,9 @@ inline constexpr std::string_view kPieces = "restore/piece/";  // KEY/INDEX: par
 inline constexpr std::string_view kBackups = "backup/";        // RANDOM, while a long one is taken
 inline constexpr std::string_view kDeleted = "deleted/";       // SLOT: the key of a deleted record
 inline constexpr std::string_view kAttempts = "attempt/";      // TEAM/REQUEST: its latest attempt
-inline constexpr std::string_view kEarlyDrains = "restore/drain/";  // WORKER: see drain_marks.h
-inline constexpr std::string_view kWitnesses = "fleet/witnesses";   // See witness_list.h
-inline constexpr std::string_view kBackedUpWorkers = "fleet/backed-up";  // See witnesses.h
-inline constexpr std::string_view kNoBackup = "fleet/no-backup";         // None has ever been taken
+inline constexpr std::string_view kEarlyDrains = "restore/drain/";    // WORKER: see drain_marks.h
+inline constexpr std::string_view kInUse = "fleet/witnesses";         // See restore/use_marks.h
+inline constexpr std::string_view kForcedStarts = "restore/forced/";  // ID: it has closed the teams
 inline constexpr std::string_view kRootsSet = "roots-set";  // Changes when a team's roots are set
 
 inline std::string Of(std::string_view prefix, std::string_view name = "") {

@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -60,6 +61,8 @@ struct Principal {
   std::string token_hash;  // Empty for the administrator.
   int64_t expires = 0;     // When the token does, in Unix seconds. 0 for never.
 
+  std::set<std::string> closed_teams;  // Their shares do not count. See closed_teams.h.
+
   // The beginning of each transaction that the request makes. See fenced_store.h.
   MetaTransaction fence;
 
@@ -77,7 +80,7 @@ struct Principal {
   template <typename Record>
   [[nodiscard]] bool Sees(const Record& record) const {
     for (const std::string& other : record.shared_with()) {
-      if (other == team.name()) return true;
+      if (other == team.name() && !closed_teams.contains(record.team())) return true;
     }
     return Owns(record);
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/coordinator/catalog/closed_teams.h"
 #include "cluster/coordinator/catalog/fenced_store.h"
 #include "cluster/coordinator/catalog/grants.h"
 #include "cluster/coordinator/catalog/job_slots.h"
@@ -13,14 +14,17 @@ namespace {
 
 constexpr size_t kRevokedAtOnce = 1000;
 
-// `prefix` holds records of this type. False if one of them, or the fence, changed meanwhile.
+// Ends the shares for whose owner and reader `ends` holds. `prefix` holds records of this type.
+// False if one of them, or the fence, changed meanwhile.
+using ShareFilter = std::function<bool(const std::string& owner, const std::string& reader)>;
+
 template <typename Record>
-Task<bool> UnshareAll(MetaStore& meta, std::string_view prefix, const std::string& team,
-                      const MetaTransaction& fence) {
+Task<bool> UnshareIn(MetaStore& meta, std::string_view prefix, const ShareFilter& ends,
+                     const MetaTransaction& fence) {
   for (const MetaEntry& entry : (co_await meta.List(keys::Of(prefix), 0)).entries) {
     Record record = Decode<Record>(entry).record;
     std::vector<std::string> readers(record.shared_with().begin(), record.shared_with().end());
-    if (std::erase(readers, team) == 0) continue;
+    if (std::erase_if(readers, std::bind_front(ends, record.team())) == 0) continue;
     MetaTransaction change = SetGrants(record, readers, 0);
     change.conditions = fence.conditions;
     change.conditions.push_back({entry.key, entry.revision});
@@ -28,6 +32,15 @@ Task<bool> UnshareAll(MetaStore& meta, std::string_view prefix, const std::strin
     if (!co_await meta.Commit(std::move(change))) co_return false;
   }
   co_return true;
+}
+
+// Ends what the team shares with others, and what they share with it.
+Task<bool> UnshareAll(MetaStore& meta, const std::string& team, const MetaTransaction& fence) {
+  const ShareFilter ends = [&](const std::string& owner, const std::string& reader) {
+    return owner == team || reader == team;
+  };
+  if (!co_await UnshareIn<pb::DatasetRecord>(meta, keys::kDatasets, ends, fence)) co_return false;
+  co_return co_await UnshareIn<pb::JobRecord>(meta, keys::kJobs, ends, fence);
 }
 
 Task<bool> HasData(MetaStore& meta, const std::string& team) {
@@ -60,13 +73,13 @@ std::string HashOfRemoval(const pb::TeamRecord& team) {
 Task<bool> Erase(MetaStore& meta, pb::TeamRecord team, MetaTransaction note) {
   const std::string name = team.name();
   const MetaTransaction fence{.conditions = note.conditions};
-  if (!co_await UnshareAll<pb::DatasetRecord>(meta, keys::kDatasets, name, fence)) co_return false;
-  if (!co_await UnshareAll<pb::JobRecord>(meta, keys::kJobs, name, fence)) co_return false;
+  if (!co_await UnshareAll(meta, name, fence)) co_return false;
   MetaListing slots = co_await meta.List(keys::Under(kSlotKeys, name), 0);
   co_await DeleteEntries(meta, std::move(slots.entries));
   std::ranges::move(SetGrants(team, {}, 0).puts, std::back_inserter(note.puts));
   note.puts.push_back(Revocation(HashOfRemoval(team)));
-  note.deletes = {keys::Of(keys::kTeams, name), keys::Of(keys::kQuotas, name)};
+  note.deletes = {keys::Of(keys::kTeams, name), keys::Of(keys::kQuotas, name),
+                  keys::Of(keys::kClosed, name)};
   co_return (co_await meta.Commit(std::move(note))).has_value();
 }
 
@@ -194,21 +207,25 @@ Task<> Teams::RevokeTokensOf(std::string team, MetaTransaction fence) {
   co_await MarkRevoked(std::move(tokens), std::move(fence));
 }
 
-Task<> Teams::RemoveRevived() {
-  co_await table_.Refresh();
-  for (bool done = false; !std::exchange(done, true);) {
-    for (const StoredTeam& team : co_await List()) {
-      if (!table_.revoked().contains(HashOfRemoval(team.record))) continue;
-      const MetaTransaction fence{
-          .conditions = {{keys::Of(keys::kTeams, team->name()), team.revision}}};
-      co_await RevokeTokensOf(team->name(), fence);
-      if (!co_await Erase(*meta_, team.record, fence)) done = false;
-    }
+bool Teams::WasRemoved(const pb::TeamRecord& team) const {
+  return table_.revoked().contains(HashOfRemoval(team));
+}
+
+Task<bool> Teams::EndAccess(StoredTeam& team, MetaTransaction& change) {
+  const MetaTransaction fence{.conditions = change.conditions};
+  std::vector<std::string> kept_jobs;
+  for (const auto& [hash, token] : co_await Tokens(team->name())) {
+    if (!token.read_only()) kept_jobs.push_back(HashOfKeptJobs(TokenId(hash)));
   }
+  co_await MarkRevoked(std::move(kept_jobs), fence);
+  co_await RevokeTokensOf(team->name(), fence);
+  std::ranges::move(SetGrants(team.record, {}, 0).puts, std::back_inserter(change.puts));
+  co_return co_await UnshareAll(*meta_, team->name(), fence);
 }
 
 Task<MetaTransaction> Teams::BeginGift(std::string name, MetaTransaction note) {
-  AddReplacement(co_await Get(std::move(name)), note);
+  AddReplacement(co_await Get(name), note);
+  co_await RefuseIfClosed(*meta_, name);
   co_return note;
 }
 
@@ -234,11 +251,14 @@ Task<std::optional<Principal>> Teams::Identify(std::string hash) {
   const auto team =
       co_await ReadRecord<pb::TeamRecord>(*meta_, keys::Of(keys::kTeams, record.team()));
   if (!team) co_return std::nullopt;
+  std::set<std::string> closed = co_await ListClosedTeams(*meta_);
+  if (closed.contains(record.team())) co_return std::nullopt;
   co_return Principal{.team = team->record,
                       .team_revision = team->revision,
                       .read_only = record.read_only(),
                       .token_hash = hash,
                       .expires = record.expires(),
+                      .closed_teams = std::move(closed),
                       .fence = {.conditions = {{key, token->revision}}}};
 }
 

@@ -44,19 +44,24 @@ class Teams {
   // With its tokens, and what is shared with it. Throws kConflict while it has datasets or jobs.
   Task<> Remove(std::string name, MetaTransaction note = {});
 
-  // Removes again those that older metadata has brought back. Their datasets stay withheld.
-  Task<> RemoveRevived();
+  // Whether older metadata has brought the team back, as far as the table knows.
+  [[nodiscard]] bool WasRemoved(const pb::TeamRecord& team) const;
+
+  // Revokes the team's tokens, but not their jobs, and ends the shares that it gives or has. Its
+  // roots end once `team` is stored with `change`. False if a record, or a condition of `change`,
+  // has changed meanwhile.
+  Task<bool> EndAccess(StoredTeam& team, MetaTransaction& change);
 
   // Adds to `note` what keeps a new token or share from outliving the team's removal. The
-  // transaction then fails if the team has changed. Throws kNotFound if there is no such team.
+  // transaction then fails if the team has changed. Throws kNotFound if there is no such team, and
+  // kConflict if it is closed.
   Task<MetaTransaction> BeginGift(std::string name, MetaTransaction note);
 
   // Throws kNotFound if there is no such team.
   Task<> AddToken(std::string hash, pb::TokenRecord token, MetaTransaction note = {});
 
-  // Who holds the token with this hash. No value if it is unknown, or if it or its maker is
-  // revoked. It may have expired. Throws kUnavailable during a restore, when the catalog lacks
-  // some entries and still has jobs that were removed.
+  // Who holds the token with this hash. No value if it is unknown, if it or its maker is revoked,
+  // or if its team is closed. It may have expired. Throws kUnavailable during a restore.
   Task<std::optional<Principal>> Identify(std::string hash);
 
   // By hash, without those whose maker is revoked.

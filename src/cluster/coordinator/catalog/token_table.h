@@ -33,10 +33,6 @@ class TokenTable {
     return !copy_.newest && copy_.older.empty() && copy_.newer.empty();
   }
 
-  // Whether enough machines are known to have recorded all that is revoked.
-  [[nodiscard]] bool is_confirmed() const { return revoked().empty() || confirmed_ == copy_.sums; }
-  void set_confirmed(const HashSums& sums) { confirmed_ = sums; }
-
  private:
   struct Copy {
     void Apply(const MetaListing& changes);
@@ -54,7 +50,6 @@ class TokenTable {
   uint64_t begun_ = 0;  // Counts the refreshes.
   uint64_t done_ = 0;   // The number of the last that succeeded.
   Copy copy_;
-  HashSums confirmed_{};
 };
 
 }  // namespace eshuf

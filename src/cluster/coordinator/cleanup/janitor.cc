@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/coordinator/catalog/closed_teams.h"
 #include "cluster/coordinator/catalog/drain_marks.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/cleanup/chores.h"
@@ -92,8 +93,15 @@ class Janitor {
   Task<> ReleaseDatasets() {
     const MetaListing removed = co_await List(keys::kRemoved);
     for (const MetaEntry& entry : removed.entries) {
-      co_await catalog_->datasets.Release(OwnerId(StoredId(entry.key)));
+      const OwnerId id(StoredId(entry.key));
+      if (!co_await IsOfClosedTeam(id)) co_await catalog_->datasets.Release(id);
     }
+  }
+
+  Task<bool> IsOfClosedTeam(OwnerId dataset) {
+    Result<StoredDataset> found = co_await Try(catalog_->datasets.Get(dataset));
+    if (found.Is(ErrorKind::kNotFound)) co_return false;
+    co_return co_await IsClosed(catalog_->meta, found.value()->team());
   }
 
   Task<> RemoveExpired() {
@@ -121,23 +129,26 @@ class Janitor {
 
   Task<> RemoveJob(JobId id) {
     std::optional<StoredJob> job = co_await catalog_->jobs.Get(id);
-    if (!job) co_return;
+    if (!job || co_await IsClosed(catalog_->meta, job->record.team())) co_return;
     const bool is_epoch = !IsAborted(job->record);
-    if (is_epoch) co_await AnnounceRemoval(*coordinator_, *job);
     const uint64_t asked = job->record.expire_after_seconds();
     const int64_t kept = job->record.expires() - job->record.ended();
     const bool is_replaced = is_epoch && (asked == 0 || std::cmp_less(kept, asked));
-    co_await catalog_->jobs.Remove(*job, Actor(), is_replaced ? kBeyondKeepLast : "expired");
+    const char* const why = is_replaced ? kBeyondKeepLast : "expired";
+    const bool removed = co_await catalog_->jobs.Remove(*job, Actor(), why);
+    if (removed && is_epoch) co_await TellOfRemoval(*coordinator_, id);
   }
 
-  // A commit writes the job's entry in its series again.
+  // A commit writes the job's entry in its series again. A team's confirmation does not.
   Task<> TrimSeries() {
+    if (std::exchange(closed_teams_, board_->closed_teams()) != board_->closed_teams())
+      trimmed_to_ = 0;
     const MetaListing changed = co_await List(keys::kSeries, trimmed_to_);
     std::set<std::string> series;
     for (const MetaEntry& entry : changed.entries) {
       series.insert(entry.key.substr(0, entry.key.rfind('/') + 1));
     }
-    const auto announce = std::bind_front(AnnounceRemoval, std::ref(*coordinator_));
+    const auto announce = std::bind_front(TellOfRemoval, std::ref(*coordinator_));
     for (const std::string& prefix : series) co_await catalog_->jobs.TrimSeries(prefix, announce);
     trimmed_to_ = changed.revision;
   }
@@ -155,7 +166,9 @@ class Janitor {
     for (const ListedLoad& listed : co_await ListLoads(catalog_->meta)) {
       if (listed.bytes_sent >= kPausedLoadBytesMin) std::erase(idle, listed.load.upload);
     }
-    for (const OwnerId id : idle) co_await AbandonUpload(*coordinator_, id);
+    for (const OwnerId id : idle) {
+      if (!co_await IsOfClosedTeam(id)) co_await AbandonUpload(*coordinator_, id);
+    }
   }
 
   Task<> ExpireIdleLoads() {
@@ -194,7 +207,7 @@ class Janitor {
     if (late.empty() || co_await catalog_->meta.Get(keys::Of(keys::kRestoring))) co_return;
     const bool restored = (co_await catalog_->meta.Get(keys::Of(keys::kLastRestore))).has_value();
     for (const auto& [id, worker] : late) {
-      if (restored) co_await FollowDrainMarks(catalog_->meta, worker);
+      if (restored) co_await RepeatDrain(catalog_->meta, worker);
       drains_repeated_.insert(id);
     }
   }
@@ -205,7 +218,6 @@ class Janitor {
     if (known == withdrawals_followed_) co_return;
     if (co_await catalog_->meta.Get(keys::Of(keys::kRestoring))) co_return;
     co_await FailWithdrawnJobs(*coordinator_);
-    co_await catalog_->teams.RemoveRevived();
     withdrawals_followed_ = known;
   }
 
@@ -225,6 +237,7 @@ class Janitor {
   const Board* board_;
   const Presence* presence_;
   int64_t trimmed_to_ = 0;
+  std::set<std::string> closed_teams_;
   int64_t compact_next_ = 0;
   size_t withdrawals_followed_ = 0;
   IdleWatch uploads_;

@@ -8,8 +8,8 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/coordinator/catalog/closed_teams.h"
 #include "cluster/coordinator/catalog/job_rights.h"
-#include "cluster/coordinator/restore/revocations.h"
 #include "cluster/coordinator/source/withdrawn_roots.h"
 
 namespace eshuf {
@@ -107,12 +107,15 @@ Task<> MarkCommits(Catalog& catalog) {
 }  // namespace
 
 Task<> FailWithdrawnJobs(CoordinatorContext& coordinator) {
-  const std::vector<StoredJob> active =
-      co_await ListRecords<pb::JobRecord>(coordinator.catalog.meta, keys::Of(keys::kActive));
+  MetaStore& meta = coordinator.catalog.meta;
+  std::vector<StoredJob> active =
+      co_await ListRecords<pb::JobRecord>(meta, keys::Of(keys::kActive));
+  const std::set<std::string> closed = co_await ListClosedTeams(meta);
+  std::erase_if(active, [&](const StoredJob& job) { return closed.contains(job->team()); });
   Review review(coordinator);
   co_await ForEach(coordinator.host, active.size(), kJobsAtOnce,
                    [&](size_t i) { return review.FailIfWithdrawn(active[i].record); });
-  if (co_await MayHaveBackup(coordinator.catalog.meta)) co_await MarkCommits(coordinator.catalog);
+  co_await MarkCommits(coordinator.catalog);
 }
 
 }  // namespace eshuf

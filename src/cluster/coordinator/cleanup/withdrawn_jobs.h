@@ -6,7 +6,7 @@
 
 namespace eshuf {
 
-// Fails each unfinished job that has lost its token, a share or a root.
+// Fails each unfinished job that has lost its token, a share or a root, unless its team is closed.
 Task<> FailWithdrawnJobs(CoordinatorContext& coordinator);
 
 }  // namespace eshuf

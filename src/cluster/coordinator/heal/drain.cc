@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "cluster/coordinator/catalog/closed_teams.h"
 #include "cluster/coordinator/catalog/keys.h"
 
 namespace eshuf {
@@ -112,8 +113,9 @@ Task<Writers> DrainWatch::ListWriters() {
       writers[load->second] = fmt::format("a load of {}/{}", set->team(), set->name());
     }
   }
+  const std::set<std::string> closed = co_await ListClosedTeams(meta);
   for (const auto& job : co_await ListRecords<pb::JobRecord>(meta, keys::Of(keys::kActive))) {
-    if (job->state() != pb::JobRecord::RUNNING) continue;
+    if (job->state() != pb::JobRecord::RUNNING || closed.contains(job->team())) continue;
     writers[keys::Of(keys::kActive, job->id())] = "job " + IdText(job->id());
   }
   const MetaListing rebuilds = co_await meta.List(kRebuildKeys, 0);

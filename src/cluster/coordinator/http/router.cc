@@ -22,7 +22,8 @@ constexpr int kJsonDepthMax = 16;
 // open. So one team's burst does not delay another team's request.
 constexpr Duration kDelayForEachOpenRequest = 20ms;
 
-constexpr const char* kUnknownToken = "the token is missing, expired, wrong or revoked";
+constexpr const char* kUnknownToken =
+    "the token is missing, expired, wrong or revoked, or its team is closed after a restore";
 
 constexpr Metric kRequests{"eshuf_requests_total", "rate", "API requests with a valid token."};
 

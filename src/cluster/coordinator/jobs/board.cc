@@ -34,6 +34,7 @@ void Board::Show(const MetaListing& listing) {
   std::map<JobId, pb::JobRecord> jobs;
   Coordinators coordinators;
   std::set<std::string> draining;
+  std::set<std::string> closed;
   std::map<WorkerId, int64_t> maintenance;
   MetaEntry admission{.value = IdText(0)};
   for (const MetaEntry& entry : listing.entries) {
@@ -47,12 +48,16 @@ void Board::Show(const MetaListing& listing) {
       draining.insert(entry.key.substr(keys::kDraining.size()));
     } else if (entry.key.starts_with(keys::kMaintenance)) {
       maintenance[WorkerId(StoredId(entry.key))] = static_cast<int64_t>(StoredId(entry.value));
+    } else if (entry.key.starts_with(keys::kClosed)) {
+      closed.insert(entry.key.substr(keys::kClosed.size()));
     } else if (entry.key == keys::kAdmission) {
       admission = entry;
     }
   }
   if (std::exchange(draining_, draining) != draining) roster_->SetDraining(draining);
   roster_->SetMaintenance(std::move(maintenance));
+  std::erase_if(jobs, [&](const auto& job) { return closed.contains(job.second.team()); });
+  closed_teams_ = std::move(closed);
   jobs_ = std::move(jobs);
   coordinators_ = std::move(coordinators);
   admissions_ = {.revision = admission.revision, .disk_bytes = StoredId(admission.value)};

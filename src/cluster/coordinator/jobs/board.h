@@ -46,6 +46,8 @@ class Board {
   [[nodiscard]] const Coordinators& coordinators() const {
     return coordinators_;
   }  // By incarnation.
+  // Their jobs are left out, so that no coordinator runs them.
+  [[nodiscard]] const std::set<std::string>& closed_teams() const { return closed_teams_; }
   [[nodiscard]] bool HasLargeJobRunning() const;
   [[nodiscard]] int64_t revision() const { return revision_; }
   [[nodiscard]] uint64_t looks() const { return looks_ended_; }  // Grows with each one.
@@ -76,6 +78,7 @@ class Board {
   MetaStore* meta_;
   Roster* roster_;
   std::set<std::string> draining_;
+  std::set<std::string> closed_teams_;
   std::map<JobId, pb::JobRecord> jobs_;
   Coordinators coordinators_;
   Admissions admissions_;

@@ -190,8 +190,18 @@ class JobDriver {
     }
   }
 
+  // A closed team's own jobs are not started, but those that borrow its datasets are.
+  Task<> AwaitOpenTeams() {
+    for (;; co_await host_->Sleep(kPauseBeforeRetry)) {
+      const auto open = co_await Try(RequireOpenTeams(coordinator_->catalog.meta, job_));
+      progress_->waiting_for = open.ok() ? "" : open.error().what();
+      if (open.ok()) co_return;
+    }
+  }
+
   Task<> ShuffleAndCommit(JobStart start) {
     CoordinatorContext& coordinator = *coordinator_;
+    co_await AwaitOpenTeams();
     const uint64_t generation = coordinator.fleet.roster.generation();
     co_await coordinator.fleet.roster.DrainsKnown();
     std::vector<StoredDataset> inputs = start.inputs;
@@ -334,9 +344,11 @@ class JobDriver {
     Catalog& catalog = coordinator_->catalog;
     MetaTransaction guard;
     if (changed->state() == Record::COMMITTED) {
+      const auto open = co_await RequireOpenTeams(catalog.meta, job_);
       const auto rights = co_await RequireRights(catalog.meta, job_);
       guard = co_await ChargeExcess(changed->bytes());
       guard.conditions.insert(guard.conditions.end(), rights.begin(), rights.end());
+      guard.conditions.insert(guard.conditions.end(), open.begin(), open.end());
     }
     co_return co_await catalog.jobs.Update(std::move(changed), std::move(guard));
   }

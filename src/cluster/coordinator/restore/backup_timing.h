@@ -15,7 +15,7 @@ inline constexpr Duration kRegisterPatience = 10s;
 // etcd keeps its history for this long after each page but the last.
 inline constexpr Duration kHistoryHeld = 90s;
 
-// For one step of a restore.
+// For one step of a restore, and for the confirmation of a team.
 inline constexpr Duration kRestoreStepPatience = 30s;
 
 // The last step waits for this long if it has registered absent workers.

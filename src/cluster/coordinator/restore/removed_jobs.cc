@@ -8,8 +8,6 @@
 #include <string_view>
 #include <vector>
 
-#include "cluster/coordinator/restore/revocations.h"
-#include "cluster/coordinator/restore/witness_list.h"
 #include "cluster/protocol/control.pb.h"
 #include "cluster/protocol/finished_owners.pb.h"
 #include "runtime/base/task_group.h"
@@ -22,8 +20,6 @@ constexpr size_t kRemovedAtOnce = 32;
 constexpr size_t kRemovedInARound = 500;  // So that a step of a restore ends in its time.
 constexpr size_t kIdsInAMessage = 8192;
 constexpr Duration kPatience = 2s;
-constexpr Duration kRemovalPatience = 1s;
-constexpr Duration kSlowRemovalPatience = 4s;
 
 static_assert(kIdsInAMessage % 2 == 0);  // No range is cut in two.
 
@@ -88,10 +84,11 @@ bool IsMarkedAsEnded(Catalog& catalog, JobId job) {
 
 // An owner finishes for good, so only metadata that went back in time has a finished one as live. A
 // job that was cancelled since the census is no longer live, and keeps its record.
-Task<> RemoveAgain(Jobs& jobs, Catalog& catalog, JobId id, size_t& removed) {
+Task<> RemoveAgain(Jobs& jobs, Catalog& catalog, JobId id, const std::string& team,
+                   size_t& removed) {
   while (removed < kRemovedInARound) {
     const std::optional<StoredJob> job = co_await jobs.Get(id);
-    if (!job) co_return;
+    if (!job || (!team.empty() && job->record.team() != team)) co_return;
     if (!IsMarkedAsEnded(catalog, id) && !co_await catalog.meta.Get(keys::Of(keys::kLive, id))) {
       co_return;
     }
@@ -102,15 +99,21 @@ Task<> RemoveAgain(Jobs& jobs, Catalog& catalog, JobId id, size_t& removed) {
 }
 
 // False if some may be left for another round.
-Task<bool> RemoveSome(CoordinatorContext& coordinator, MetaStore& meta, const Revived& revived) {
+Task<bool> RemoveSome(CoordinatorContext& coordinator, MetaStore& meta,
+                      const std::set<JobId>& revived, const std::string& team) {
   Jobs jobs(meta, coordinator.catalog.owners, coordinator.catalog.events);
-  std::vector<uint64_t> ids;
-  for (const auto& [id, witnesses] : revived) ids.push_back(id);
+  const std::vector<JobId> ids(revived.begin(), revived.end());
   size_t removed = 0;
   co_await ForEach(coordinator.host, ids.size(), kRemovedAtOnce, [&](size_t i) {
-    return RemoveAgain(jobs, coordinator.catalog, JobId(ids[i]), removed);
+    return RemoveAgain(jobs, coordinator.catalog, ids[i], team, removed);
   });
   co_return removed < kRemovedInARound;
+}
+
+std::set<JobId> JobsIn(const Revived& revived) {
+  std::set<JobId> jobs;
+  for (const auto& [id, workers] : revived) jobs.emplace(id);
+  return jobs;
 }
 
 // A few folders may be of a history that the cluster has given up, as by going back from an
@@ -121,12 +124,12 @@ Task<> DropDoubtful(CoordinatorContext& coordinator, Exchange& exchange) {
   Catalog& catalog = coordinator.catalog;
   const bool restored = (co_await catalog.meta.Get(keys::Of(keys::kLastRestore))).has_value();
   const Revived claimed = exchange.revived;
-  for (const auto& [id, witnesses] : claimed) {
+  for (const auto& [id, workers] : claimed) {
     std::set<std::string_view> machines;
-    for (const Contact* witness : witnesses) machines.insert(witness->machine);
+    for (const Contact* worker : workers) machines.insert(worker->machine);
     if (2 * machines.size() > coordinator.fleet.roster.MachinesInAll()) continue;
     if (restored && co_await catalog.owners.IsRestored(OwnerId(id))) continue;
-    for (const Contact* witness : witnesses) exchange.answered.erase(witness->id);
+    for (const Contact* worker : workers) exchange.answered.erase(worker->id);
     exchange.revived.erase(id);
   }
 }
@@ -136,76 +139,32 @@ Task<> Tell(const Fleet& fleet, Exchange& exchange) {
   co_await ExchangeWithAll(fleet, workers, exchange);
 }
 
-Task<> RecordEnd(CoordinatorContext& coordinator, JobId job) {
-  // One slow worker holds up no removal for long, but all of them may be slow.
-  for (const Duration patience : {kRemovalPatience, kSlowRemovalPatience}) {
-    Exchange exchange{.finished_bounds = {job, job + 1}};
-    const Result<> told = co_await Try(
-        Within(coordinator.host, patience, "the workers", Tell(coordinator.fleet, exchange)));
-    const Result<> lasts =
-        co_await Try(RequireWitnesses(coordinator, exchange.answered, Ending::kRemoval));
-    if (lasts.ok()) co_return;
-    if (told.ok() || patience == kSlowRemovalPatience) throw Error(lasts.error());
-  }
-}
-
-// Once any worker may know of an epoch's end, it must go, even if its successors are removed.
-Task<> ExpireNow(CoordinatorContext& coordinator, StoredJob& job) {
-  const int64_t now = coordinator.clock().UnixSeconds();
-  if (job->expires() != 0 && job->expires() <= now) co_return;
-  job.record.set_expires(now);
-  std::optional<StoredJob> stored = co_await coordinator.catalog.jobs.Update(job);
-  if (!stored) throw Error(ErrorKind::kConflict, "job {} changed as it expired", IdText(job->id()));
-  job = *std::move(stored);
-}
-
 }  // namespace
 
 Task<> TellOfRemoval(CoordinatorContext& coordinator, JobId job) {
-  MetaStore& meta = coordinator.catalog.meta;
-  co_await RequireNoRestore(meta);
-  const Result<> lasts = co_await Try(RecordEnd(coordinator, job));
-  if (lasts.ok()) {
-    if (co_await meta.Get(keys::Of(keys::kTokens, HashOfEnd(job)))) {
-      co_await ConfirmRemovals(coordinator);
-    }
-  } else if (co_await MayHaveBackup(meta)) {
-    // For ConfirmingAbsence.
-    co_await coordinator.catalog.teams.MarkRevoked(std::vector(1, HashOfEnd(job)));
-    throw Error(lasts.error().kind(), "the job has ended, but {}", lasts.error().what());
-  }
+  Exchange exchange{.finished_bounds = {job, job + 1}};
+  (void)co_await Try(
+      Within(coordinator.host, kPatience, "the workers", Tell(coordinator.fleet, exchange)));
 }
 
-Task<> AnnounceRemoval(CoordinatorContext& coordinator, StoredJob& job) {
-  MetaStore& meta = coordinator.catalog.meta;
-  co_await RequireNoRestore(meta);
-  if (co_await MayHaveBackup(meta)) {
-    std::set<WorkerId> live;
-    for (const Contact& one : co_await LiveWorkers(coordinator.fleet.roster)) live.insert(one.id);
-    co_await RequireWitnesses(coordinator, std::move(live), Ending::kRemoval);
-    co_await ExpireNow(coordinator, job);
-  }
-  const Result<> lasts = co_await Try(RecordEnd(coordinator, JobId(job->id())));
-  if (!lasts.ok() && co_await MayHaveBackup(meta)) throw Error(lasts.error());
-}
-
-Task<bool> RemoveRevivedJobs(CoordinatorContext& coordinator, const FormerCluster& former) {
+Task<std::set<JobId>> FindRevivedJobs(CoordinatorContext& coordinator) {
   Catalog& catalog = coordinator.catalog;
-  if (former.machines == 0 && (co_await catalog.meta.Glimpse(keys::Of(keys::kJobTeams))).count == 0)
-    co_return true;
   const Census census = co_await catalog.owners.TakeCensus();
   Exchange exchange{.live = {census.live().begin(), census.live().end()}};
   const std::vector<Contact> workers = co_await LiveWorkers(coordinator.fleet.roster);
   co_await ExchangeWithAll(coordinator.fleet, workers, exchange);
-  if (!co_await RemoveSome(coordinator, catalog.unfenced, exchange.revived)) co_return false;
-  co_await HearWitnesses(coordinator, exchange.answered, former);
-  co_await GatherRevocations(coordinator, former);
-  Revived marked;
+  std::set<JobId> revived;
   for (const MetaEntry& entry :
        (co_await catalog.meta.List(keys::Of(keys::kJobTeams), 0)).entries) {
-    if (IsMarkedAsEnded(catalog, JobId(StoredId(entry.key)))) marked[StoredId(entry.key)] = {};
+    const JobId id(StoredId(entry.key));
+    if (exchange.revived.contains(id) || IsMarkedAsEnded(catalog, id)) revived.insert(id);
   }
-  co_return co_await RemoveSome(coordinator, catalog.unfenced, marked);
+  co_return revived;
+}
+
+Task<bool> RemoveRevivedJobs(CoordinatorContext& coordinator, MetaStore& meta, std::string team) {
+  const std::set<JobId> revived = co_await FindRevivedJobs(coordinator);
+  co_return co_await RemoveSome(coordinator, meta, revived, team);
 }
 
 Task<> RemovedJobs::CatchUp(CoordinatorContext& coordinator) {
@@ -224,7 +183,9 @@ Task<> RemovedJobs::CatchUp(CoordinatorContext& coordinator) {
                     .finished_bounds = census.FinishedBounds()};
   co_await ExchangeWithAll(coordinator.fleet, behind, exchange);
   co_await DropDoubtful(coordinator, exchange);
-  if (!co_await RemoveSome(coordinator, catalog.meta, exchange.revived)) co_return;
+  const std::set<JobId> revived = JobsIn(exchange.revived);
+  const std::string of_any_team;
+  if (!co_await RemoveSome(coordinator, catalog.meta, revived, of_any_team)) co_return;
   for (const Contact& worker : behind) {
     if (exchange.answered.contains(worker.id)) told_[worker.id] = {worker.incarnation, revision};
   }

@@ -4,25 +4,26 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
+#include <string>
 #include <utility>
 
 #include "cluster/coordinator/context/context.h"
-#include "cluster/coordinator/restore/revocations.h"
 #include "cluster/protocol/ids.h"
 #include "runtime/base/task.h"
 
 namespace eshuf {
 
-// Records the job's end as ConfirmRemovals does.
+// Tells the live workers that the job has ended, for a few seconds at most. It never throws.
 Task<> TellOfRemoval(CoordinatorContext& coordinator, JobId job);
 
-// The same before an epoch is removed unasked, which must wait while this throws. If too few
-// machines are live, none is told. Otherwise `job` may have been stored again, as expired.
-Task<> AnnounceRemoval(CoordinatorContext& coordinator, StoredJob& job);
+// The jobs that the metadata has, although some live worker remembers that they were removed or
+// cancelled. The revocations must have been gathered.
+Task<std::set<JobId>> FindRevivedJobs(CoordinatorContext& coordinator);
 
-// For a restore that has put back all its entries. False if it has removed hundreds, and must be
-// called again for the rest. Throws as HearWitnesses does.
-Task<bool> RemoveRevivedJobs(CoordinatorContext& coordinator, const FormerCluster& former);
+// Removes those of one team, or of all if `team` is empty. False if it has removed hundreds, and
+// must be called again for the rest.
+Task<bool> RemoveRevivedJobs(CoordinatorContext& coordinator, MetaStore& meta, std::string team);
 
 class RemovedJobs {
  public:

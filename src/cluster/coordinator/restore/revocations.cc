@@ -12,10 +12,8 @@
 #include "cluster/coordinator/catalog/grants.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/context/repeat.h"
-#include "cluster/coordinator/restore/witness_list.h"
 #include "cluster/protocol/revocations.h"
 #include "cluster/protocol/revocations.pb.h"
-#include "cluster/store/witness_file.h"
 
 namespace eshuf {
 namespace {
@@ -23,15 +21,9 @@ namespace {
 constexpr size_t kAskedAtOnce = 128;
 constexpr Duration kPatience = 2s;
 constexpr Duration kPeriod = 5s;
-constexpr Duration kListPeriod = 1s;
 
 // For each worker, its incarnation and the sum of a list that it has all of.
 using Told = std::map<WorkerId, std::pair<uint64_t, uint64_t>>;
-
-std::set<WorkerId> WorkersIn(const Told& told) {
-  const auto ids = std::views::keys(told);
-  return {ids.begin(), ids.end()};
-}
 
 // The hashes past `after`, up to `last`.
 struct HashRange {
@@ -94,11 +86,7 @@ Task<> Learn(CoordinatorContext& coordinator, std::set<std::string> news) {
   co_await teams.table().Refresh();  // Another coordinator may just have told the workers.
   std::erase_if(news, [&](const auto& hash) { return teams.table().revoked().contains(hash); });
   // First, since they are news only once.
-  if (!news.empty()) {
-    std::set<std::string> all = teams.table().revoked();  // A sweep is read with those before it.
-    all.insert(news.begin(), news.end());
-    co_await ApplyRevocations(coordinator.catalog.unfenced, all);
-  }
+  if (!news.empty()) co_await ApplyRevocations(coordinator.catalog.unfenced, news);
   co_await teams.MarkRevoked({news.begin(), news.end()});
 }
 
@@ -126,85 +114,27 @@ Task<> CatchUp(CoordinatorContext& coordinator, Told& told) {
   told = std::move(now);
 }
 
-Task<> Confirm(CoordinatorContext& coordinator, Ending ending, std::string_view outcome) {
-  TokenTable& table = coordinator.catalog.teams.table();
-  co_await table.Refresh();
-  const HashSums sums = table.sums_of_revoked();
-  Told told;
-  (void)co_await Try(Within(coordinator.host, kPeriod, "the workers", Exchange(coordinator, told)));
-  const Result<> lasts = co_await Try(RequireWitnesses(coordinator, WorkersIn(told), ending));
-  if (!lasts.ok()) throw Error(lasts.error().kind(), "{}, but {}", outcome, lasts.error().what());
-  table.set_confirmed(sums);
-}
-
-Task<> ConfirmIfBackedUp(CoordinatorContext& coordinator, std::string_view outcome) {
-  const Result<> lasts = co_await Try(Confirm(coordinator, Ending::kRemoval, outcome));
-  if (!lasts.ok() && co_await MayHaveBackup(coordinator.catalog.meta)) throw Error(lasts.error());
-}
-
 }  // namespace
 
-Task<> ExchangeRevocations(CoordinatorContext& coordinator) {
-  return Confirm(coordinator, Ending::kWithdrawal, "the access has ended");
+Task<> ShareRevocations(CoordinatorContext& coordinator) {
+  (void)co_await Try(
+      Within(coordinator.host, kPeriod, "the workers", GatherRevocations(coordinator)));
 }
 
-// A backup may have a sweep that no worker heard of, whose number is then used again. But a sweep
-// is stored only once those before it are confirmed, so the second one here is later than any.
-Task<> ConfirmWithdrawal(CoordinatorContext& coordinator, std::string key, std::string team) {
-  MetaStore& meta = coordinator.catalog.meta;
-  TokenTable& table = coordinator.catalog.teams.table();
-  int sweeps_due = co_await meta.Get(keys::Of(keys::kLastRestore)) ? 2 : 0;
-  while (true) {
-    std::optional<SweepStep> step;
-    if (sweeps_due > 0) {
-      const std::optional<MetaEntry> entry = co_await meta.Get(key);
-      co_await table.Refresh();
-      if (entry) step = NextSweepStep(*entry, team, table.revoked());
-    }
-    co_await ExchangeRevocations(coordinator);
-    if (!step) co_return;
-    if (co_await meta.Commit(std::move(step->change)) && step->completes) --sweeps_due;
-  }
-}
-
-Task<bool> MayHaveBackup(MetaStore& meta) {
-  co_return !co_await meta.Get(keys::Of(keys::kNoBackup)) || !co_await IsInUse(meta);
-}
-
-Task<> ConfirmRemovals(CoordinatorContext& coordinator) {
-  return ConfirmIfBackedUp(coordinator, "that has taken effect");
-}
-
-Task<HttpResponse> ConfirmingAbsence(CoordinatorContext& coordinator, Task<HttpResponse> request) {
-  Result<HttpResponse> answer = co_await Try(std::move(request));
-  if (answer.Is(ErrorKind::kNotFound)) {
-    TokenTable& table = coordinator.catalog.teams.table();
-    co_await table.Refresh();
-    if (!table.is_confirmed()) co_await ConfirmIfBackedUp(coordinator, answer.error().what());
-  }
-  co_return std::move(answer.value());
-}
-
-Task<> GatherRevocations(CoordinatorContext& coordinator, const FormerCluster& former) {
+Task<std::set<WorkerId>> GatherRevocations(CoordinatorContext& coordinator) {
   TokenTable& table = coordinator.catalog.teams.table();
   co_await table.Refresh();
   Told told;
   co_await Exchange(coordinator, told);
-  const std::set<WorkerId> answered = WorkersIn(told);
-  co_await HearWitnesses(coordinator, answered, former);
   co_await table.Refresh();
+  const auto workers = std::views::keys(told);
+  co_return std::set<WorkerId>(workers.begin(), workers.end());
 }
 
 Task<> KeepExchangingRevocations(CoordinatorContext& coordinator) {
-  Host& host = coordinator.host;
-  WitnessFile witnesses(host, coordinator.disk);
-  coordinator.server.Handle(witnesses, &WitnessFile::Exchange);
   Told told;
-  WitnessHerald herald;
-  const auto tell_revocations = [&] { return CatchUp(coordinator, told); };
-  const auto tell_witnesses = [&] { return herald.CatchUp(coordinator); };
-  co_await Race(host, Repeat(host, "revocations_unshared", kPeriod, tell_revocations),
-                Repeat(host, "revocations_unshared", kListPeriod, tell_witnesses));
+  co_await Repeat(coordinator.host, "revocations_unshared", kPeriod,
+                  [&] { return CatchUp(coordinator, told); });
 }
 
 }  // namespace eshuf

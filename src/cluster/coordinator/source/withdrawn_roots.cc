@@ -4,6 +4,7 @@
 #include <functional>
 #include <string>
 
+#include "cluster/coordinator/catalog/closed_teams.h"
 #include "cluster/coordinator/documents/steps.h"
 #include "cluster/coordinator/source/stretches.h"
 #include "cluster/protocol/ids.h"
@@ -77,6 +78,7 @@ Task<pb::SignedRoots> PresentRoots(CoordinatorContext& coordinator, std::string 
     co_await RequireNoRestore(meta);
     stored = co_await ReadRecord<pb::TeamRecord>(meta, key);
   }
+  co_await RequireOpen(meta, team);
   if (stored) *roots.mutable_roots() = stored->record.roots();
   co_return roots;
 }

@@ -1,0 +1,27 @@
+// Making a team's token in a request that may be repeated.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+#include <string_view>
+
+#include "cluster/coordinator/context/context.h"
+
+namespace eshuf {
+
+nlohmann::json DescribeToken(std::string_view hash, const pb::TokenRecord& token);
+
+struct NewToken {
+  std::string hash;
+  pb::TokenRecord record;
+  nlohmann::json answer;  // For WithToken.
+  Event event;
+};
+
+// Stores nothing.
+NewToken MakeToken(CoordinatorContext& coordinator, const ApiCall& call, pb::TokenRecord record);
+
+// An answer is stored, so it has the token's seed in place of the token. This puts the token in.
+HttpResponse WithToken(CoordinatorContext& coordinator, const ApiCall& call, nlohmann::json answer);
+
+}  // namespace eshuf
