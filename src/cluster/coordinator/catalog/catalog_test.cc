@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "cluster/coordinator/catalog/backup.h"
+#include "cluster/coordinator/catalog/due_series.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/quota.h"
 #include "cluster/coordinator/catalog/tokens.h"
@@ -339,6 +340,37 @@ TEST_F(CatalogTest, AnAttemptThatIsRepeatedWhileItRunsChangesNothing) {
   EXPECT_TRUE(Run(Try(catalog_.datasets.Remove(dataset, first))).Is(ErrorKind::kConflict));
   Run(catalog_.attempts.Begin("other", "rm/4"));
   EXPECT_TRUE(Run(catalog_.datasets.Remove(dataset, third)));
+}
+
+TEST_F(CatalogTest, OnlySeriesWithACommitAreDueButAllAtFirstAndAfterARestore) {
+  DueSeries due(store_);
+  const auto count_due = [&] {
+    std::set<std::string> prefixes;
+    Run(due.TrimEach([&](std::string prefix) {
+      prefixes.insert(prefix);
+      return catalog_.jobs.TrimSeries(std::move(prefix));
+    }));
+    return prefixes.size();
+  };
+  const StoredDataset dataset = AddDataset("a");
+  const StoredJob first = CommitInSeries(dataset, "x", 0);
+  CommitInSeries(dataset, "y", 0);
+  for (const MetaEntry& note : Under(keys::kDueSeries)) Run(store_.Commit({.deletes = {note.key}}));
+  EXPECT_EQ(count_due(), 2);
+  EXPECT_EQ(count_due(), 0);
+
+  CommitInSeries(dataset, "x", 1);
+  const auto fail = [](const std::string& /*prefix*/) -> Task<> {
+    throw Error(ErrorKind::kUnavailable, "no quorum");
+  };
+  EXPECT_TRUE(Run(Try(due.TrimEach(fail))).Is(ErrorKind::kUnavailable));
+  EXPECT_EQ(count_due(), 1);
+  EXPECT_TRUE(IsFinished(OwnerId(first->id())));
+  EXPECT_TRUE(Under(keys::kDueSeries).empty());
+
+  Run(store_.Commit({.puts = {{keys::Of(keys::kLastRestore), "checksum"}}}));
+  EXPECT_EQ(count_due(), 2);
+  EXPECT_EQ(count_due(), 0);
 }
 
 // 0.1.0 would count the epochs under one prefix together, whatever their seeds.

@@ -9,6 +9,7 @@
 
 #include "cluster/coordinator/catalog/answers.h"
 #include "cluster/coordinator/catalog/closed_teams.h"
+#include "cluster/coordinator/catalog/due_series.h"
 #include "cluster/coordinator/catalog/fenced_store.h"
 #include "cluster/coordinator/catalog/grants.h"
 #include "cluster/coordinator/catalog/job_slots.h"
@@ -196,6 +197,7 @@ void AddRecord(const Record& job, MetaTransaction& transaction) {
   }
   if (job.keep_last() != 0 && !IsAborted(job)) {
     transaction.puts.push_back({keys::Of(SeriesPrefix(job), job.id()), IdText(job.series_rank())});
+    if (job.state() == Record::COMMITTED) NoteSeriesDue(SeriesPrefix(job), job.id(), transaction);
   }
 }
 
@@ -423,6 +425,7 @@ Task<> Jobs::TrimSeries(std::string prefix, std::function<Task<>(JobId)> announc
       MetaTransaction move{
           .puts = {{keys::Of(SeriesPrefix(job->record), job->record.id()), entry.value}},
           .deletes = {entry.key}};
+      NoteSeriesDue(SeriesPrefix(job->record), job->record.id(), move);
       co_await meta_->Commit(std::move(move));
     } else if (job->record.state() == Record::COMMITTED) {
       committed.push_back(*std::move(job));

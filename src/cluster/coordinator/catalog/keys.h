@@ -63,6 +63,7 @@ inline constexpr std::string_view kCleared = "restore/cleared";      // See heal
 inline constexpr std::string_view kPieces = "restore/piece/";  // KEY/INDEX: part of a wide value
 inline constexpr std::string_view kBackups = "backup/";        // RANDOM, while a long one is taken
 inline constexpr std::string_view kDeleted = "deleted/";       // SLOT: the key of a deleted record
+inline constexpr std::string_view kDueSeries = "due-series/";  // JOB: see due_series.h
 inline constexpr std::string_view kAttempts = "attempt/";      // TEAM/REQUEST: its latest attempt
 inline constexpr std::string_view kEarlyDrains = "restore/drain/";    // WORKER: see drain_marks.h
 inline constexpr std::string_view kInUse = "fleet/witnesses";         // See restore/use_marks.h

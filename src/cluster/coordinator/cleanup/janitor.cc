@@ -8,6 +8,7 @@
 
 #include "cluster/coordinator/catalog/closed_teams.h"
 #include "cluster/coordinator/catalog/drain_marks.h"
+#include "cluster/coordinator/catalog/due_series.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/cleanup/chores.h"
 #include "cluster/coordinator/cleanup/uploads.h"
@@ -86,8 +87,8 @@ class Janitor {
     if (presence_->IsJanitor()) co_await (this->*chore)();
   }
 
-  Task<MetaListing> List(std::string_view prefix, int64_t changed_after = 0) {
-    return catalog_->meta.List(keys::Of(prefix), changed_after);
+  Task<MetaListing> List(std::string_view prefix) {
+    return catalog_->meta.List(keys::Of(prefix), 0);
   }
 
   Task<> ReleaseDatasets() {
@@ -139,18 +140,14 @@ class Janitor {
     if (removed && is_epoch) co_await TellOfRemoval(*coordinator_, id);
   }
 
-  // A commit writes the job's entry in its series again. A team's confirmation does not.
+  // A commit makes the job's series due. A team's confirmation does not.
   Task<> TrimSeries() {
     if (std::exchange(closed_teams_, board_->closed_teams()) != board_->closed_teams())
-      trimmed_to_ = 0;
-    const MetaListing changed = co_await List(keys::kSeries, trimmed_to_);
-    std::set<std::string> series;
-    for (const MetaEntry& entry : changed.entries) {
-      series.insert(entry.key.substr(0, entry.key.rfind('/') + 1));
-    }
-    const auto announce = std::bind_front(TellOfRemoval, std::ref(*coordinator_));
-    for (const std::string& prefix : series) co_await catalog_->jobs.TrimSeries(prefix, announce);
-    trimmed_to_ = changed.revision;
+      due_series_.MakeAllDue();
+    return due_series_.TrimEach([this](std::string prefix) {
+      const auto announce = std::bind_front(TellOfRemoval, std::ref(*coordinator_));
+      return catalog_->jobs.TrimSeries(std::move(prefix), announce);
+    });
   }
 
   Task<> AbandonIdleUploads() {
@@ -236,7 +233,7 @@ class Janitor {
   Catalog* catalog_;
   const Board* board_;
   const Presence* presence_;
-  int64_t trimmed_to_ = 0;
+  DueSeries due_series_{catalog_->meta};
   std::set<std::string> closed_teams_;
   int64_t compact_next_ = 0;
   size_t withdrawals_followed_ = 0;
