@@ -8,9 +8,12 @@ from collections.abc import Callable, Iterable
 Figures = dict[str, float]
 
 
+def one_line(figures: Figures, digits: int = 5) -> str:
+    return ", ".join(f"{figure} {value:.{digits}g}" for figure, value in figures.items())
+
+
 def log_run(name: str, figures: Figures, warmup: bool) -> None:
-    text = ", ".join(f"{figure} {value:.5g}" for figure, value in figures.items())
-    print(f"{name}{' (warm-up)' * warmup}: {text}", file=sys.stderr, flush=True)
+    print(f"{name}{' (warm-up)' * warmup}: {one_line(figures)}", file=sys.stderr, flush=True)
 
 
 def repeat(

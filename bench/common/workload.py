@@ -42,6 +42,7 @@ def option(name: str, value: object) -> list[str]:
 class Workload:
     args: argparse.Namespace
     corpus: Path | None = None  # Its lines then give the records' content and sizes.
+    record_bytes_max: int | None = None
 
     def generate(self, folder: Path, part: str = "0/1") -> int:
         """Returns the bytes written."""
@@ -75,5 +76,6 @@ class Workload:
         args = self.args
         spec = [f"--records={args.records}", f"--data-seed={args.data_seed}"]
         spec += [f"--content={args.content}", f"--sizes={args.sizes}"]
+        spec += option("--record-bytes-max", self.record_bytes_max)
         command = [args.data_tool, verb, *spec, *option("--corpus", self.corpus), *arguments]
         return dict(json.loads(subprocess.check_output(command, stdin=stdin)))
