@@ -13,7 +13,6 @@ import zlib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
-TURN = bytes(1 << 20)
 RAMP_SECONDS = 2.0
 
 
@@ -36,19 +35,19 @@ def connect(host: str, port: int) -> socket.socket:
             time.sleep(0.1)
 
 
-def receive(peer: socket.socket, counts: list[int], index: int) -> None:
-    buffer = bytearray(len(TURN))
+def receive(peer: socket.socket, counts: list[int], index: int, piece_bytes: int) -> None:
+    buffer = bytearray(piece_bytes)
     with suppress(ConnectionError):
         while count := peer.recv_into(buffer, len(buffer), socket.MSG_WAITALL):
             counts[index] += count
             peer.sendall(b".")
 
 
-def send(peers: list[socket.socket]) -> None:
+def send(peers: list[socket.socket], piece: bytes) -> None:
     with suppress(ConnectionError):
         while True:
             for peer in peers:
-                peer.sendall(TURN)
+                peer.sendall(piece)
                 peer.recv(1)
 
 
@@ -59,6 +58,7 @@ def main() -> None:
     parser.add_argument("--port", type=int, default=7399)
     parser.add_argument("--seconds", type=float, default=5)
     parser.add_argument("--streams", type=int, default=16, help="sending at once")
+    parser.add_argument("--piece-bytes", type=int, default=1 << 20, help="of each turn")
     args = parser.parse_args()
     hosts = args.hosts.split(",")
     others = hosts[args.index + 1 :] + hosts[: args.index]
@@ -70,9 +70,11 @@ def main() -> None:
     counts = [0] * len(others)
     for index in range(len(others)):
         incoming = server.accept()[0]
-        threading.Thread(target=receive, args=(incoming, counts, index), daemon=True).start()
+        work = (incoming, counts, index, args.piece_bytes)
+        threading.Thread(target=receive, args=work, daemon=True).start()
     for stream in range(args.streams):
-        threading.Thread(target=send, args=(outgoing[stream :: args.streams],), daemon=True).start()
+        turns = (outgoing[stream :: args.streams], bytes(args.piece_bytes))
+        threading.Thread(target=send, args=turns, daemon=True).start()
 
     time.sleep(RAMP_SECONDS)
     before = sum(counts)

@@ -39,7 +39,7 @@ def wait_until_idle(jobs: TinyJobs) -> None:
     quiet_since = time.monotonic()
     while time.monotonic() - quiet_since < 10:
         found = healing_report(jobs)
-        unchecked = found.get("checked", 0) <= jobs.args.jobs
+        unchecked = found.get("checked", 0) < jobs.args.jobs + jobs.args.datasets
         if unchecked or found.get("to_check") or found["copies_missing"] or found["copies_away"]:
             quiet_since = time.monotonic()
         time.sleep(0.5)
@@ -71,6 +71,7 @@ def main() -> None:
     workload.add_arguments(parser)
     parser.add_argument("--workers", type=int, default=16)
     parser.add_argument("--jobs", type=int, default=40_000, help="that are kept")
+    parser.add_argument("--datasets", type=int, default=1, help="all jobs are on the first")
     parser.set_defaults(records=1000, files=1, content="random", memory="64MB", copies=None)
     args = parser.parse_args()
     with (
@@ -79,7 +80,9 @@ def main() -> None:
     ):
         folder = Path(name)
         data_bytes = Workload(args).generate(folder / "in")
-        cluster.call("dataset", "add", "tiny", folder / "in")
+        names = ["tiny", *(f"other-{number}" for number in range(1, args.datasets))]
+        with ThreadPoolExecutor(CLIENTS) as pool:
+            list(pool.map(lambda name: cluster.call("dataset", "add", name, folder / "in"), names))
         address = urlsplit(cluster.environment["ESHUF_URL"].split(",")[0]).netloc
         jobs = TinyJobs(args, cluster, folder / "cluster", "tiny", [address])
         with ThreadPoolExecutor(CLIENTS) as pool:
