@@ -242,7 +242,9 @@ def test_each_dataset_keeps_what_it_made_of_such_rows(cluster, name, tmp_path, f
         command = "dataset", "add", f"{name}-{option}", path, f"--format=csv:{option}-headers"
         added = cluster.json(*command, *flags)
         assert (added["records"], added["headers_skipped"]) == counts
-    cluster.run("get", cluster.shuffle(f"{name}-*", "--shards=1"), "-o", tmp_path / "out")
+    cluster.run(
+        "get", cluster.shuffle(f"{name}-*", "--shards=1", "--several-sets"), "-o", tmp_path / "out"
+    )
     cluster.run("verify", tmp_path / "out")
     rows = (tmp_path / "out/shard-00000.csv").read_bytes().split()[1:]
     assert sorted(rows) == [b"1,2"] * 6 + [b"a,b"] * 2
