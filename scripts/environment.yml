@@ -17,6 +17,7 @@ dependencies:
   - pip
   - pyarrow=25.0.0
   - pytest=9.1.1
+  - pytest-timeout=2.4.0
   - pytest-xdist=3.8.0
   - python-duckdb=1.5.1
   - pytorch=2.13.0=cpu_generic*

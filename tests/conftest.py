@@ -11,12 +11,24 @@ pytest_plugins = ["hanging_mount", "nodes", "released", "s3_server"]
 
 from harness import Cluster, Eshuf, hold_port, new_name  # noqa: E402
 
+SLOW_FILES = {"test_guide", "test_memory", "test_packages", "test_uniformity"}
+
 
 def pytest_configure():
     # A shell's background jobs ignore SIGINT, and the commands under test would inherit that.
     signal.signal(signal.SIGINT, signal.default_int_handler)
     # Or LLVM's OpenMP leaves a file in /dev/shm for each loader worker that PyTorch forks.
     os.environ["KMP_INIT_AT_FORK"] = "FALSE"
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """Quick tests need few processes, or are the sample of the others that the sanitizers run."""
+    for item in items:
+        folder = item.path.parent.name
+        is_light = folder in ("local", "order", "parquet", "project", "tokens", "trainers")
+        if (is_light and item.path.stem not in SLOW_FILES) or item.get_closest_marker("sanitized"):
+            item.add_marker("quick")
 
 
 def pytest_sessionfinish(session):
