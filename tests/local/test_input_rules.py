@@ -19,7 +19,8 @@ SPLITS = {"train": ["shards/s_{000..001}.tar"], "val": ["shards/s_002.tar"], "te
 
 def energon(parts=SPLITS, exclude=(), name="split.yaml", dump=yaml.dump):
     text = dump({"exclude": list(exclude), "split_parts": parts})
-    return SHARDS | {f".nv-meta/{name}": text.encode()}
+    indexes = {f"{shard}.idx": bytes(24) for shard in SHARDS}
+    return SHARDS | indexes | {f".nv-meta/{name}": text.encode()}
 
 
 def both_labels(name, content):
@@ -97,6 +98,12 @@ def test_a_recipe_and_an_audit_need_no_override(cluster, name, table, shuffle, t
         == 4
     )
     assert cluster.json("audit", job, "--input", folder)["ok"]
+
+
+def test_tokens_may_have_the_name_of_a_note(eshuf, table, shuffle, tmp_path):
+    inputs = [table({"a.bin": b"12345678", "b.index": b"1234"}), "--format=fixed:4"]
+    assert "--allow token-names" in eshuf.fail("shuffle", *inputs, "-o", tmp_path / "out")
+    assert shuffle(*inputs, "--allow=token-names")["records"] == 3
 
 
 def test_allowing_one_rule_leaves_the_others(eshuf, table, shuffle, tmp_path):

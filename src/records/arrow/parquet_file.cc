@@ -158,6 +158,7 @@ int64_t DescribedEnd(const parquet::FileMetaData& metadata, int64_t footer_offse
   };
   for (int number = 0; number < metadata.num_row_groups(); ++number) {
     const auto group = metadata.RowGroup(number);
+    if (group->num_rows() == 0) continue;  // It is never read, so its offsets may be anything.
     for (int column = 0; column < group->num_columns(); ++column) {
       const auto chunk = group->ColumnChunk(column);
       const StoredRange pages = RangeOf(*chunk);

@@ -46,6 +46,7 @@ std::string_view WithoutShardNumber(std::string_view name) {
 }
 
 std::vector<std::string> DescribedFiles(std::string_view path) {
+  if (path.ends_with(".tar.idx")) return {std::string(path.substr(0, path.rfind('.')))};
   for (const std::string_view suffix : {".parquet", "_stats.json"}) {
     if (!path.ends_with(suffix)) continue;
     const std::string stem(path.substr(0, path.size() - suffix.size()));

@@ -33,7 +33,8 @@ std::string DecodedName(std::string_view path);
 std::string_view WithoutShardNumber(std::string_view name);
 
 // img2dataset writes `N.parquet` and `N_stats.json` about the samples of `N.tar` or `N.tfrecord`.
-// For a path of that form, the paths of the files that it may describe.
+// Energon writes `N.tar.idx`. For a path of such a form, the paths of the files that it may
+// describe.
 std::vector<std::string> DescribedFiles(std::string_view path);
 
 // Whether this is a name under which a well-known tool describes the data in its folder.

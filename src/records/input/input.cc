@@ -167,6 +167,7 @@ void Settle(std::span<const std::string> paths, std::string_view format_name,
   Inspect(Stage::kListed, options.rules, evidence, inputs);
   const std::string named = PairTokenFiles(format_name, inputs);
   format_name = named;
+  Inspect(Stage::kIndexesPaired, options.rules, evidence, inputs);
   CheckStreamsDiffer(inputs.files);
   const std::vector<std::string> written = ShardFormats(
       inputs.files, [&](uint64_t bytes) { options.admit_manifests(inputs.files, bytes); });

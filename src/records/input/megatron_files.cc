@@ -10,7 +10,6 @@
 #include "records/format/megatron_index.h"
 #include "records/format/tokens.h"
 #include "records/input/document_list.h"
-#include "records/input/token_files.h"
 #include "records/s3/location.h"
 
 namespace eshuf {
@@ -117,7 +116,6 @@ std::string PairTokenFiles(std::string_view format_name, Inputs& inputs) {
   });
   if (by_eos) {
     TurnIndexesIntoLists(ParseFormatName(format_name), inputs);
-    CheckNamesOfTokenFiles(inputs.files);
     return std::string(format_name);
   }
   if (format_name.empty() && indexes.empty()) return "";

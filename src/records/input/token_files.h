@@ -5,11 +5,7 @@
 
 namespace eshuf {
 
-// Refuses indexes and notes beside tokens, and containers.
-void CheckNamesOfTokenFiles(std::span<const pb::InputFile> files);
-
-// The same, and refuses tokens of two widths. Sets the format's
-// `token_bytes`.
+// Refuses tokens of two widths. Sets the format's `token_bytes`.
 void SettleTokenFiles(Inputs& inputs);
 
 }  // namespace eshuf

@@ -41,6 +41,9 @@ void CheckPartitionsAboveParquet(const Evidence& evidence);
 // For the user, on each column of text that only a folder's name holds.
 std::vector<std::string> PartitionNotes(std::span<const std::string> paths, const Inputs& inputs);
 
+// token_names.cc
+void CheckNamesOfTokenFiles(const Evidence& evidence);
+
 // text_parts.cc
 void CheckCutText(const Evidence& evidence);
 void CheckCommonFirstRow(const Evidence& evidence);

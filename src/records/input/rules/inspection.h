@@ -15,6 +15,7 @@ namespace eshuf {
 // How far the listing has come when a rule runs.
 enum class Stage : uint8_t {
   kListed,
+  kIndexesPaired,  // The indexes of token files are no longer among the files.
   kParquetListed,  // The files are taken for Parquet, but others may still be among them.
   kFormatKnown,    // Only data is left. The format has its header, unless it is Parquet.
   kFootersRead,    // Of Parquet.

@@ -47,11 +47,12 @@ bool HasJsonKey(std::string_view sample, std::string_view key) {
   return false;
 }
 
-bool HasColumn(const pb::Format& format, const pb::InputFile& file, std::string_view key) {
+bool HasColumn(const pb::Format& format, pb::InputFile file, std::string_view key) {
   if (format.name() != "jsonl") {
     return !format.header().empty() &&
            NamesColumn(format.header(), Dialect::Parse(format.name()), key);
   }
+  file.set_accepted(true);  // Damage is for the file's reader to judge.
   const std::string sample = FirstBytesOf(file, kJsonSampleBytes);
   return sample.find_first_not_of(kBlanks) == std::string::npos || HasJsonKey(sample, key);
 }

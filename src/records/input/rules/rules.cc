@@ -32,6 +32,8 @@ constexpr std::array kRules = std::to_array<Rule>({
     {"energon-splits", Stage::kListed, Scope::kEachSet, CheckEnergonSplits, "To mix them all"},
     {"energon-exclusions", Stage::kListed, Scope::kAll, CheckEnergonExclusions,
      "To read what is excluded too"},
+    {"token-names", Stage::kIndexesPaired, Scope::kAll, CheckNamesOfTokenFiles,
+     "If all of them hold only tokens"},
     {"table-log", Stage::kParquetListed, Scope::kAll, CheckLoggedTables, kReadAll},
     {"splits", Stage::kFormatKnown, Scope::kEachSet, CheckSplits, "To mix them all"},
     {"copies", Stage::kFormatKnown, Scope::kEachSet, CheckCopies, kReadAll},
@@ -80,6 +82,8 @@ std::optional<Error> RefusalBy(const Rule& rule, Sets sets, Evidence evidence) t
 } catch (const Finding& finding) {
   return Error(ErrorKind::kInvalid, "{}. {}, add --allow {}{}", finding.what(), rule.when_to_allow,
                rule.name, rule.scope == Scope::kAll ? "" : " or --several-sets");
+} catch (const Error& error) {
+  return error;  // A check that cannot read what it needs must not stop a repair either.
 }
 
 }  // namespace
