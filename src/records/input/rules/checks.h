@@ -1,4 +1,4 @@
-// The checks behind the rules in rules.cc. Each throws a Finding if the inputs break its rule.
+// The checks behind the rules in rules.cc. Each throws a BrokenRule if the inputs break its rule.
 #pragma once
 
 #include <string>
@@ -9,7 +9,7 @@
 namespace eshuf {
 
 // one_set.cc
-Finding SeveralSets(std::string_view sets);
+BrokenRule SeveralSets(std::string_view sets);
 void CheckCopies(const Evidence& evidence);
 void CheckLinks(const Evidence& evidence);
 void CheckOutputs(const Evidence& evidence);

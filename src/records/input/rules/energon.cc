@@ -131,7 +131,7 @@ void CheckEnergonSplits(const Evidence& evidence) {
     const auto training = std::ranges::find_if(dataset.tars, trains);
     const auto other = std::ranges::find_if_not(dataset.tars, trains);
     if (training == dataset.tars.end() || other == dataset.tars.end()) continue;
-    throw Finding(
+    throw BrokenRule(
         "by {}, {} is of the split train, but {} is of {}, so their samples would be mixed. Name "
         "only the shards of one split",
         dataset.split_file, *training, *other,
@@ -146,7 +146,7 @@ void CheckEnergonExclusions(const Evidence& evidence) {
                   const std::string tar = path.substr(0, path.find(".tar/")) + ".tar";
                   if (list != kExclude) return;
                   if (!dataset.tars.contains(path) && !dataset.tars.contains(tar)) return;
-                  throw Finding(
+                  throw BrokenRule(
                       "{} excludes {} from every split, but it would be read. Leave that shard "
                       "out, or pack it again without what is excluded",
                       dataset.split_file, path);

@@ -37,10 +37,10 @@ struct Evidence {
 };
 
 // A rule's check throws this, with the cause and the way out. The rule's name is added to it.
-class Finding : public Error {
+class BrokenRule : public Error {
  public:
   template <typename... Args>
-  explicit Finding(fmt::format_string<Args...> message, Args&&... args)
+  explicit BrokenRule(fmt::format_string<Args...> message, Args&&... args)
       : Error(ErrorKind::kInvalid, message, std::forward<Args>(args)...) {}
 };
 

@@ -22,8 +22,8 @@ namespace {
 
 }  // namespace
 
-Finding SeveralSets(std::string_view sets) {
-  return Finding("the inputs are several sets of files: {}. Leave one out", sets);
+BrokenRule SeveralSets(std::string_view sets) {
+  return BrokenRule("the inputs are several sets of files: {}. Leave one out", sets);
 }
 
 // Epochs that are written beside their data are found by the next run's glob.

@@ -114,7 +114,7 @@ void CheckOnePartitioning(const Evidence& evidence) {
   const auto add = [&](std::string_view folder, const Entry& entry) {
     const Entry& first = first_entries.try_emplace(FullPath(folder), entry).first->second;
     if (boost::iequals(first.key, entry.key)) return;
-    throw Finding(
+    throw BrokenRule(
         "{}: its rows are {}, but those of {} are {}. Two ways of partitioning a table may hold "
         "the "
         "same rows twice. Leave one out",
@@ -139,7 +139,7 @@ void CheckOnePartitioning(const Evidence& evidence) {
 void CheckPartitionsOfText(const Evidence& evidence) {
   for (const auto& [key, column] : LostColumns(evidence.paths, *evidence.inputs)) {
     if (column.names.size() == 1 || column.names_splits) continue;
-    throw Finding(
+    throw BrokenRule(
         "the column `{}` seems to be only in the names of partitions, such as {}/ and {}/, so the "
         "shuffled records would lose it. Write the table with that column in its files, or as "
         "Parquet",
@@ -169,7 +169,7 @@ void CheckPartitionsAboveParquet(const Evidence& evidence) {
       const auto names = NamesIfAllowed(above.empty() ? "." : above);
       const bool differs = first_names.try_emplace(partition->key, name).first->second != name;
       if (!differs && (!names || std::ranges::none_of(*names, is_sibling))) continue;
-      throw Finding(
+      throw BrokenRule(
           "{} seems to be a partition, but lies too far above the input to become a "
           "column. For that column, make a glob of each such input, as in '{}{}[=]{}'",
           folder, above, name.substr(0, equals),

@@ -79,7 +79,7 @@ std::optional<Error> RefusalBy(const Rule& rule, Sets sets, Evidence evidence) t
     rule.check(evidence);
   }
   return std::nullopt;
-} catch (const Finding& finding) {
+} catch (const BrokenRule& finding) {
   return Error(ErrorKind::kInvalid, "{}. {}, add --allow {}{}", finding.what(), rule.when_to_allow,
                rule.name, rule.scope == Scope::kAll ? "" : " or --several-sets");
 } catch (const Error& error) {

@@ -62,7 +62,7 @@ class SplitsOfFiles {
         const auto other = std::ranges::find_if(
             words, [&](const std::string& word) { return !training_words.contains(word); });
         if (other == words.end()) continue;
-        throw Finding(
+        throw BrokenRule(
             "{0} holds several splits ({1}, {2}), whose records would be mixed. Name the "
             "files of one split, as in '{3}'",
             folder, train->first, *other, train->second);

@@ -63,7 +63,7 @@ void CheckLoggedTables(const Evidence& evidence) {
     const auto& [folder, file] = folders[number];
     const std::optional<std::string_view> format = TableFormatOf(folder);
     if (!format) return;
-    throw Finding(
+    throw BrokenRule(
         "{} belongs to {} table, whose files also hold deleted rows and old versions. "
         "Write the table out as plain Parquet, or name its live files one by one with "
         "--format parquet",
@@ -81,7 +81,7 @@ void CheckLance(const Evidence& evidence) {
   };
   const auto found = std::ranges::find_if(evidence.files, is_lance);
   if (found == evidence.files.end()) return;
-  throw Finding(
+  throw BrokenRule(
       "{}: this is a file of a Lance table, which stores columns and keeps deleted rows. Write the "
       "table out as Parquet first",
       (*found)->path());
@@ -89,7 +89,7 @@ void CheckLance(const Evidence& evidence) {
 
 void CheckJoinedParquet(const Evidence& evidence) {
   if (!evidence.joined_parquet) return;
-  throw Finding(
+  throw BrokenRule(
       "{}: several Parquet files were joined or appended here, and the footer describes only the "
       "last, which begins at byte {}. The other rows would be lost. Give each batch a file of its "
       "own, or cut this one where each `PAR1PAR1` has its middle",

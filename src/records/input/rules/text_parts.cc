@@ -48,7 +48,7 @@ void CheckCutText(const Evidence& evidence) {
       std::string last(1, '\n');
       StorageFor(piece.path()).Open(piece)->Read(piece.size() - 1, last);
       if (last == "\n") continue;
-      throw Finding(
+      throw BrokenRule(
           "{} seems to end within a line that goes on in {}, as after `split -b`. Join the "
           "pieces, or pipe them in through `cat`",
           piece.path(), pieces[index + 1].path());
@@ -67,8 +67,8 @@ void CheckCommonFirstRow(const Evidence& evidence) {
   const std::string others = ReadFileStart(inputs.format, other, /*check_length=*/false).below;
   const std::string first = rows.substr(0, rows.find('\n') + 1);
   if (first.find('\t') == std::string::npos || !others.starts_with(first) || rows == others) return;
-  throw Finding("{} and {} begin with the same row. If it is their header, use --format tsv",
-                one.path(), other.path());
+  throw BrokenRule("{} and {} begin with the same row. If it is their header, use --format tsv",
+                   one.path(), other.path());
 }
 
 }  // namespace eshuf

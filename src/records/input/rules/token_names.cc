@@ -30,13 +30,13 @@ void CheckNamesOfTokenFiles(const Evidence& evidence) {
     const size_t dot = name.rfind('.');
     if (dot == std::string::npos) continue;
     if (const auto container = ForeignExtension(name.substr(dot + 1))) {
-      throw Finding("{}: {}", file.path(), *container);
+      throw BrokenRule("{}: {}", file.path(), *container);
     }
   }
   const auto other = std::ranges::find_if(files, IsNamedAsOther);
   const auto tokens = std::ranges::find_if_not(files, IsNamedAsOther);
   if (other == files.end() || tokens == files.end()) return;
-  throw Finding(
+  throw BrokenRule(
       "by its name, {} is an index or a note, and does not hold data as {} does. Name only "
       "the files of data, with a glob",
       other->path(), tokens->path());

@@ -70,7 +70,7 @@ void CheckFolder(const std::string& folder, std::span<const std::string> given) 
             ? !added->second.contains(DecodedName(name))
             : all.contains("_started_" + write) && !all.contains("_committed_" + write);
     if (!unfinished && !commits.removed.contains(DecodedName(name))) continue;
-    throw Finding(
+    throw BrokenRule(
         "by Databricks' markers beside it, {} {}. Run VACUUM on the folder, or name only the "
         "files that count",
         JoinPath(folder, name),
