@@ -395,7 +395,7 @@ class EtcdMember {
           {port + "client-cert-auth",
            port + "trusted-ca-file=" + Save("authority.pem", credentials.authority_pem),
            port + "cert-file=" + Save("certificate.pem", credentials.identity.certificate_pem),
-           port + "key-file=" + key});
+           fmt::format("{}key-file={}", port, key)});
     }
     return arguments;
   }
