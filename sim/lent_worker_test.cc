@@ -120,7 +120,7 @@ TEST(LentWorker, GivesItsIdToNoRestore) {
   }
 }
 
-Task<> RecoverWithoutAnId(bool afresh, Cluster& cluster, ApiClient& api) {
+Task<> RecoverWithoutAnId(bool afresh, bool workers_first, Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "ours", 100'000, 4);
   const json id = (co_await Health(api))["cluster"];
   EXPECT_TRUE(id.is_string());
@@ -129,12 +129,17 @@ Task<> RecoverWithoutAnId(bool afresh, Cluster& cluster, ApiClient& api) {
   for (Server* worker : cluster.Workers()) worker->Halt(false);
   LoseMetadata(cluster);
   co_await cluster.client.Sleep(30s);
-  for (Server* worker : cluster.Workers()) worker->Resume(false);
+  const auto resume = [&] {
+    for (Server* worker : cluster.Workers()) worker->Resume(false);
+  };
+  if (workers_first) resume();
   co_await cluster.client.Sleep(30s);
   EXPECT_TRUE((co_await Health(api))["cluster"].is_null());
   const json request{{"afresh", true}};
   if (afresh) co_await api.Post("/v1/restore", request);
   if (!afresh) co_await Restore(api, older);
+  co_await cluster.client.Sleep(10s);
+  if (!workers_first) resume();
   co_await cluster.client.Sleep(30s);
   const json health = co_await Health(api);
   EXPECT_EQ(health["cluster"], id);
@@ -144,7 +149,7 @@ Task<> RecoverWithoutAnId(bool afresh, Cluster& cluster, ApiClient& api) {
 
 TEST(LostMetadata, TakesTheIdOfWorkersThatComeLate) {
   for (uint64_t seed = 1; seed <= kSeeds; ++seed) {
-    const Script script = std::bind_front(RecoverWithoutAnId, seed % 2 == 0);
+    const Script script = std::bind_front(RecoverWithoutAnId, seed % 2 == 0, seed > 2);
     EXPECT_EQ(Play(seed, {.machines = 3}, script).violation, "") << seed;
   }
 }

@@ -64,7 +64,7 @@ def lend(owner, borrower):
     halt(owner, 1)
     (owner.folder / "n1").rename(borrower.folder / "n1")
     before = files_in(borrower.folder / "n1/worker-0")
-    borrower.launch(1)
+    borrower.launch(1, "--listen", borrower.host(1), "--drain-on-term=3600")
     return before
 
 
@@ -83,6 +83,8 @@ def test_a_lent_worker_is_refused_and_comes_back_whole(start, same_secret, used)
     assert theirs.json("orphans", "--remove")["orphans"] == []
     assert len(theirs.json("workers")["workers"]) == 1
     assert "belongs to another cluster" in (theirs.folder / "n1.log").read_text()
+    theirs.running[1].terminate()
+    wait_until(lambda: theirs.running[1].poll() == 0, "it stops without a drain")
     assert files_in(theirs.folder / "n1/worker-0") == before
 
     lend(theirs, ours)

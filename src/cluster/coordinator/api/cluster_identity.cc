@@ -21,15 +21,18 @@ Task<uint64_t> ReadId(MetaStore& meta) {
   co_return entry ? StoredId(entry->value) : 0;
 }
 
-// A restore may have heard only disks that are new, while all that know the id are off.
+// A restore may have heard only disks that are new, while all that know the id are off. So no new
+// id is drawn until the cluster stores something, and has heard all the workers that it knows of.
 Task<bool> AbsentFoldersMayKnow(CoordinatorContext& coordinator) {
   if (!co_await coordinator.catalog.meta.Get(keys::Of(keys::kLastRestore))) co_return false;
+  const MetaGlimpse issuers = co_await coordinator.catalog.meta.Glimpse(keys::Of(keys::kIssuers));
   const Roster& roster = coordinator.fleet.roster;
   if (!std::ranges::all_of(roster.folders().Claims(), &pb::FolderClaim::is_new)) {
     co_return false;
   }
   const auto is_absent = [](const auto& one) { return !one.second->live && !one.second->drains(); };
-  co_return roster.HasUnheard() || std::ranges::any_of(roster.ByName(), is_absent);
+  co_return issuers.count == 0 || roster.HasUnheard() ||
+      std::ranges::any_of(roster.ByName(), is_absent);
 }
 
 Task<> Tell(RpcClient& rpc, pb::Peer worker, pb::ClusterId cluster) {

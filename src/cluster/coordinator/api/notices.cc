@@ -84,6 +84,8 @@ class Notices {
       drains_wanted_until_ = host_->Now() + kNoticeRepeatedWithin;
       if (wait.empty()) wait = drains_.value(IdText(id), "the next check");
     }
+    // Another cluster's folder holds nothing of this one.
+    for (const pb::FolderClaim& lent : roster_->folders().Refused()) unheard.erase(lent.process());
     return unheard.empty() ? wait : fmt::format("{} to answer", *unheard.begin());
   }
 
