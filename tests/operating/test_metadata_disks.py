@@ -36,7 +36,7 @@ def test_a_named_machine_of_an_earlier_release_starts_on_a_full_disk(tmp_path, m
         live() {{ until eshuf workers | grep -q '127.0.0.5-worker-0 .*live'; do sleep 0.1; done; }}
         live
         kill -INT $!; wait $!
-        sed -i '/machine_is_given/d; s/"version": 2/"version": 1/' n5/settings.json
+        sed -i '/machine_is_given/d; s/"version": [0-9]*/"version": 1/' n5/settings.json
         cat /dev/zero > n5/filler || true
         rm log5; start 5 --machine {machine}
         await 'node_started\\|No.space' log5
