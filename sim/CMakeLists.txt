@@ -12,7 +12,7 @@ add_executable(simulate EXCLUDE_FROM_ALL main.cc mass_loss.cc sweep.cc)
 target_link_libraries(simulate PRIVATE eshuf_simulation)
 
 file(GLOB eshuf_scenarios CONFIGURE_DEPENDS *_test.cc)
-add_executable(scenario_test EXCLUDE_FROM_ALL beds.cc departures.cc script.cc ${eshuf_scenarios})
+add_executable(scenario_test EXCLUDE_FROM_ALL beds.cc churn.cc departures.cc script.cc ${eshuf_scenarios})
 target_link_libraries(scenario_test PRIVATE eshuf_simulation GTest::gmock_main)
 
 add_executable(full_job EXCLUDE_FROM_ALL full_job.cc meter.cc stand_in.cc stand_in_blobs.cc
@@ -29,6 +29,9 @@ target_link_libraries(crowd PRIVATE eshuf_simulation)
 add_executable(heal_times EXCLUDE_FROM_ALL beds.cc heal_times.cc)
 target_link_libraries(heal_times PRIVATE eshuf_simulation)
 
+add_executable(churn_sweep EXCLUDE_FROM_ALL beds.cc churn.cc churn_sweep.cc script.cc)
+target_link_libraries(churn_sweep PRIVATE eshuf_simulation)
+
 add_executable(holder_sets EXCLUDE_FROM_ALL beds.cc holder_sets.cc script.cc)
 target_link_libraries(holder_sets PRIVATE eshuf_simulation)
 
@@ -44,7 +47,7 @@ endif()
 include(GoogleTest)
 gtest_discover_tests(scenario_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
 
-add_dependencies(unit_tests crowd fault_times heal_times holder_sets reader_waits simulate scenario_test)
+add_dependencies(unit_tests churn_sweep crowd fault_times heal_times holder_sets reader_waits simulate scenario_test)
 if(ESHUF_SANITIZE)
   add_test(NAME simulator COMMAND simulate --seeds 200 --repeats 10)
 else()

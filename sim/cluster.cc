@@ -91,18 +91,26 @@ Cluster::Cluster(World& world, const ClusterPlan& plan)
   }
   for (Server& coordinator : coordinators) coordinator.Resume(false);
   machines.back().present = false;
-  for (size_t machine = 0; machine < machines.size(); ++machine) {
-    Hardware* const hardware =
-        plan.hardware ? &machines[machine].hardware.emplace(*plan.hardware) : nullptr;
-    for (uint32_t index = 0; index < plan.workers_per_machine; ++index) {
-      Server& worker = machines[machine].workers.emplace_back(
-          board, fmt::format("m{}w{}", machine, index), plan.compute,
-          std::bind_front(&Cluster::Work, this, machine));
-      if (plan.host_cores != 0) worker.ShareHost(fmt::format("m{}", machine), index);
-      if (machine < plan.disk_bytes.size()) worker.disk.sizes.insert(plan.disk_bytes[machine]);
-      worker.disk.hardware = worker.process.network().hardware = hardware;
-      if (machines[machine].present) worker.Resume(false);
-    }
+  for (size_t machine = 0; machine < machines.size(); ++machine) Equip(machine);
+}
+
+Machine& Cluster::AddMachine() {
+  machines.emplace_back();
+  Equip(machines.size() - 1);
+  return machines.back();
+}
+
+void Cluster::Equip(size_t machine) {
+  Hardware* const hardware =
+      plan.hardware ? &machines[machine].hardware.emplace(*plan.hardware) : nullptr;
+  for (uint32_t index = 0; index < plan.workers_per_machine; ++index) {
+    Server& worker = machines[machine].workers.emplace_back(
+        board, fmt::format("m{}w{}", machine, index), plan.compute,
+        std::bind_front(&Cluster::Work, this, machine));
+    if (plan.host_cores != 0) worker.ShareHost(fmt::format("m{}", machine), index);
+    if (machine < plan.disk_bytes.size()) worker.disk.sizes.insert(plan.disk_bytes[machine]);
+    worker.disk.hardware = worker.process.network().hardware = hardware;
+    if (machines[machine].present) worker.Resume(false);
   }
 }
 

@@ -86,6 +86,9 @@ class Cluster {
   Cluster(World& world, const ClusterPlan& plan);
   ~Cluster();
 
+  // Starts a machine that the plan does not have, for tests that do not use the spare.
+  Machine& AddMachine();
+
   [[nodiscard]] std::vector<Server*> Servers();
   [[nodiscard]] std::vector<Server*> Workers();
   [[nodiscard]] ApiOptions Api() const;
@@ -114,6 +117,7 @@ class Cluster {
   std::function<void(Instant)> on_machine_retired;
 
  private:
+  void Equip(size_t machine);
   Task<> Coordinate(Server& server, Listener& rpc, Listener& http);
   Task<> Work(size_t machine, Server& server, Listener& rpc, Listener& http);
 };

@@ -153,12 +153,12 @@ TEST(Scenario, RepairWaitsForAJobNoLongerThanAMinute) {
   EXPECT_NEAR(healing.repair_seconds, 64, 5);
 }
 
-TEST(Scenario, ABlockThatIsDownToOneCopyWaitsForNoJob) {
+TEST(Scenario, ABlockThatIsDownToOneCopyWaitsForNoJobAndNoGrace) {
   Healing healing{};
   for (uint64_t link = 200'000; healing.job_seconds <= 24; link = link * 2 / 3) {
     healing = LoseMachinesBesideAJob(2, link);
   }
-  EXPECT_NEAR(healing.repair_seconds, 19, 5);
+  EXPECT_LT(healing.repair_seconds, 10);
 }
 
 }  // namespace

@@ -102,7 +102,10 @@ Task<> StopInAnyOrder(Duration spread, Cluster& cluster, ApiClient& api) {
       nodes.StopHost(host, some_time(), hosts_drain);
     }
   }
-  EXPECT_EQ(co_await AnnounceStop(api), dead);
+  // A client that tried the dead host first would get through only after the signals.
+  ApiClient to_first(cluster.client,
+                     {.urls = {cluster.Api().urls[0]}, .token = cluster.Api().token});
+  EXPECT_EQ(co_await AnnounceStop(to_first), dead);
   co_await nodes.AllStopWithin(began + 14s + spread - cluster.client.Now());
   EXPECT_EQ(PlacesOf(cluster, kBlocks).size(), before.size());
 }

@@ -322,47 +322,48 @@ class Look {
 
   // After a harmless change, such as a cluster's start, the healer soon has a current report.
   // Beside a large job it yields, and may need far longer than a caller should wait.
-  Task<json> AwaitReport() {
+  Task<HealingStatus> AwaitReport() {
     Host& host = coordinator_->host;
     for (const Instant deadline = host.Now() + kReportPatience;;
          co_await host.Sleep(kPauseBeforeRetry)) {
-      json report = co_await ReadReport(coordinator_->catalog.meta, coordinator_->fleet.roster,
-                                        coordinator_->options.DocumentCopies());
-      if (report.at("current") == true || board_->HasLargeJobRunning() || host.Now() >= deadline)
-        co_return report;
+      HealingStatus status =
+          co_await ReadReport(coordinator_->catalog.meta, coordinator_->fleet.roster,
+                              coordinator_->options.DocumentCopies());
+      if (status.current || board_->HasLargeJobRunning() || host.Now() >= deadline)
+        co_return status;
     }
   }
 
   // Every new epoch lacks its spare copies for a while, so those alone are no problem.
   Task<> Healing() {
-    const json report = co_await AwaitReport();
-    json healing;
-    for (const char* field :
-         {"copies_missing", "dataset_copies_missing", "bytes_missing", "bytes_copied",
-          "copies_away", "blobs_lost", "blobs_sharing_racks", "to_check"}) {
-      healing[field] = report.value(field, uint64_t{0});
-    }
-    const bool is_current = report.at("current");
-    if (!is_current)
+    const HealingStatus status = co_await AwaitReport();
+    const HealingReport& report = status.report;
+    const Shortfall& left = report.left;
+    if (!status.current)
       Problem("copies have not been checked since the workers or the healer changed");
     // An old report can still tell of damage, but not that there is none.
-    if (is_current || healing["copies_missing"] != 0 || healing["blobs_lost"] != 0) {
-      health_["healing"] = healing;
+    if (status.current || left.copies_missing != 0 || left.blobs_lost != 0) {
+      health_["healing"] = {{"copies_missing", left.copies_missing},
+                            {"dataset_copies_missing", report.dataset_copies_missing},
+                            {"bytes_missing", left.bytes_missing},
+                            {"bytes_copied", report.bytes_copied},
+                            {"copies_away", left.copies_away},
+                            {"blobs_lost", left.blobs_lost},
+                            {"blobs_sharing_racks", left.blobs_sharing_racks},
+                            {"to_check", report.to_check}};
     }
-    if (healing["copies_away"] != 0) {
-      Problem("copies on workers that do not answer: {}", healing["copies_away"].dump());
+    if (left.copies_away != 0)
+      Problem("copies on workers that do not answer: {}", left.copies_away);
+    if (left.blobs_lost != 0) Problem("blobs with no copy left: {}", left.blobs_lost);
+    if (report.dataset_copies_missing != 0) {
+      Problem("copies that datasets lack: {}", report.dataset_copies_missing);
     }
-    if (healing["blobs_lost"] != 0)
-      Problem("blobs with no copy left: {}", healing["blobs_lost"].dump());
-    if (healing["dataset_copies_missing"] != 0) {
-      Problem("copies that datasets lack: {}", healing["dataset_copies_missing"].dump());
-    }
-    if (healing["blobs_sharing_racks"] != 0) {
+    if (left.blobs_sharing_racks != 0) {
       Problem(
           "blobs whose copies have yet to be spread over the racks, which takes room in each: {}",
-          healing["blobs_sharing_racks"].dump());
+          left.blobs_sharing_racks);
     }
-    if (const size_t troubled = report.at("troubled").size(); troubled != 0) {
+    if (const size_t troubled = report.troubled.size(); troubled != 0) {
       Problem("datasets or epochs that cannot be healed just now: {}", troubled);
     }
   }

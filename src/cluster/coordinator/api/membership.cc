@@ -1,8 +1,6 @@
 // Workers that come and go: keeps the register, and forgets workers that are gone.
 #include <algorithm>
-#include <array>
 #include <map>
-#include <nlohmann/json.hpp>
 #include <ranges>
 #include <set>
 #include <string>
@@ -21,16 +19,6 @@ namespace eshuf {
 namespace {
 
 constexpr Duration kForgettingPeriod = 5s;
-
-// Missing spares do not count: a busy cluster always lacks some, and no silent worker has them.
-// Nor do copies that are away while others are live, as they may be for a whole maintenance.
-bool NothingIsMissing(const nlohmann::json& report) {
-  const auto is_zero = [&](const char* field) { return report.value(field, uint64_t{1}) == 0; };
-  return report.at("current") == true && report.at("troubled").empty() &&
-         std::ranges::all_of(
-             std::array{"to_check", "blobs_lost", kBytesOutOfReach, "dataset_copies_missing"},
-             is_zero);
-}
 
 class Membership {
  public:
@@ -79,12 +67,13 @@ class Membership {
   }
 
   Task<> Forget() {
+    if (Forgettable().empty()) co_return;
+    const HealingStatus status =
+        co_await ReadReport(*meta_, *roster_, coordinator_->options.DocumentCopies());
     std::map<WorkerId, std::string> workers = Forgettable();
-    if (workers.empty() || !NothingIsMissing(co_await ReadReport(
-                               *meta_, *roster_, coordinator_->options.DocumentCopies())))
-      co_return;
-    const std::map<WorkerId, std::string> still = Forgettable();
-    std::erase_if(workers, [&](const auto& one) { return !still.contains(one.first); });
+    std::erase_if(workers,
+                  [&](const auto& one) { return !status.report.dispensable.contains(one.first); });
+    if (workers.empty()) co_return;
     const auto keys = std::views::keys(workers);
     const std::vector<WorkerId> ids(keys.begin(), keys.end());
     co_await register_.Forget(ids);

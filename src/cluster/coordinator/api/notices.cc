@@ -82,7 +82,8 @@ class Notices {
       unheard.erase(worker.name());
       if (worker.duty == Duty::kMaintained) continue;
       drains_wanted_until_ = host_->Now() + kNoticeRepeatedWithin;
-      if (wait.empty()) wait = drains_.value(IdText(id), "the next check");
+      const auto drain = drains_.find(IdText(id));
+      if (wait.empty()) wait = drain == drains_.end() ? "the next check" : drain->second.waits_for;
     }
     // Another cluster's folder holds nothing of this one.
     for (const pb::FolderClaim& lent : roster_->folders().Refused()) unheard.erase(lent.process());
@@ -97,9 +98,10 @@ class Notices {
         drains_.clear();
         continue;
       }
-      Result<nlohmann::json> report = co_await Try(
+      Result<HealingStatus> status = co_await Try(
           ReadReport(coordinator_->catalog.meta, *roster_, coordinator_->options.DocumentCopies()));
-      drains_ = report.ok() ? report.value().at("drains") : nlohmann::json::object();
+      drains_.clear();
+      if (status.ok()) drains_ = std::move(status.value().drains);
     }
   }
 
@@ -177,7 +179,7 @@ class Notices {
   std::optional<Duration> host_leaves_since_;
   Duration host_needed_until_{};
   Instant drains_wanted_until_ = Instant::min();
-  nlohmann::json drains_ = nlohmann::json::object();  // As in the healer's report.
+  std::map<std::string, HealingStatus::Drain> drains_;
   Semaphore stopping_{1};
   uint64_t stop_ = 0;
   Instant stop_ends_ = Instant::min();

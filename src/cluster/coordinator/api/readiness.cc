@@ -1,7 +1,6 @@
 // Judges a worker's /readyz: whether it takes data, and the cluster can lose the next machine.
 // A rollout destroys a disk on this answer, so all of it rests on news from after the question.
 #include <algorithm>
-#include <nlohmann/json.hpp>
 #include <ranges>
 #include <string>
 
@@ -20,12 +19,14 @@ namespace {
 constexpr Duration kLookPatience = kDeadAfter + 1500ms;
 
 // Missing spares do not count: a busy cluster always lacks some, and they can be made again.
-std::string ProblemIn(const nlohmann::json& report) {
-  if (report.at("current") != true) return "copies have not been checked since the workers changed";
-  if (report.at("blobs_lost") != 0 || !report.at("troubled").empty()) return "data is missing";
-  if (report.at("copies_away") != 0) return "copies are on workers that do not answer";
-  if (report.at("dataset_copies_missing") != 0) return "datasets lack copies";
-  if (!report.at("draining").empty()) return "a drain has not ended";
+std::string ProblemIn(const HealingStatus& status) {
+  const HealingReport& report = status.report;
+  const auto waits = [](const auto& drain) { return !drain.second.waits_for.empty(); };
+  if (!status.current) return "copies have not been checked since the workers changed";
+  if (report.left.blobs_lost != 0 || !report.troubled.empty()) return "data is missing";
+  if (report.left.copies_away != 0) return "copies are on workers that do not answer";
+  if (report.dataset_copies_missing != 0) return "datasets lack copies";
+  if (std::ranges::any_of(status.drains, waits)) return "a drain has not ended";
   return "";
 }
 
@@ -76,10 +77,10 @@ class ReadinessService {
       if (datasets.count > 0) co_return "datasets have only one copy";
     }
     co_await UntilAllAreHeard(began);
-    const nlohmann::json report = co_await ReadReport(meta, *roster_, copies);
+    const HealingStatus status = co_await ReadReport(meta, *roster_, copies);
     if (roster_->MachinesWritable() < roster_->CopiesOwed(copies))
       co_return "too few machines take data";
-    co_return ProblemIn(report);
+    co_return ProblemIn(status);
   }
 
   // A worker that died just before `since` still seems live, and the healer's report still current.

@@ -37,15 +37,27 @@ void Agenda::Drop(Holding holding) {
   answered_.NotifyAll();
 }
 
-// From a change of the workers until its next look, a holding is taken to need the most urgent copy
-// that it can. If new ones were too, a steady stream of them would put off the others for good.
-void Agenda::Enqueue(Holding holding, Lane lane) {
+// Until its next look, each holder that has changed is taken to have cost the holding's weakest
+// blob a copy. New holdings are not urgent, or a stream of them would put off the others for good.
+Urgency Agenda::UrgencyOf(Holding holding) const {
   const Finding& finding = findings_.at(holding);
-  Urgency urgency = finding.in_doubt_ ? Urgency::kLeavingBlock : Urgency::kDataset;
-  if (holding.kind == Holding::kEpoch) {
-    urgency = finding.in_doubt_ && draining_ ? Urgency::kLeavingSegment : Urgency::kLargeEpoch;
+  const bool is_epoch = holding.kind == Holding::kEpoch;
+  Urgency urgency = finding.put_off.value_or(is_epoch ? Urgency::kLargeEpoch : Urgency::kDataset);
+  if (finding.holds_up_a_drain) urgency = std::min(urgency, Urgency::kDrain);
+  if (!finding.holders_have_changed()) return urgency;
+  Urgency worst = Urgency::kDrain;
+  if (finding.fewest_copies <= finding.holders_changed_) {
+    worst = is_epoch ? Urgency::kLeavingSegment : Urgency::kLeavingBlock;
+    if (finding.is_cache) worst = Urgency::kLeavingCache;
+  } else if (!is_epoch && finding.fewest_copies == finding.holders_changed_ + 1) {
+    worst = Urgency::kLastCopy;
   }
-  lines_[static_cast<size_t>(lane)].emplace(finding.put_off.value_or(urgency), holding);
+  return std::min(urgency, worst);
+}
+
+void Agenda::Enqueue(Holding holding, Lane lane) {
+  const std::pair turn(UrgencyOf(holding), findings_.at(holding).due_.value_or(0));
+  lines_[static_cast<size_t>(lane)].emplace(turn, holding);
   enqueued_[static_cast<size_t>(lane)].NotifyAll();
 }
 
@@ -73,21 +85,21 @@ void Agenda::Compare(const Stock& stock) {
   }
 }
 
-void Agenda::Reconsider(bool draining) {
-  draining_ = draining;
+void Agenda::Reconsider(const std::function<size_t(Holding, const Finding&)>& count) {
   for (const Lane lane : {Lane::kSmall, Lane::kLargeDataset, Lane::kLargeEpoch}) {
     lines_[static_cast<size_t>(lane)].clear();
   }
   for (auto& [holding, finding] : findings_) {
-    finding.put_off.reset();
-    finding.in_doubt_ = true;
+    const size_t changed = count(holding, finding);
+    finding.holders_changed_ += changed;
     if (finding.due_ && !finding.busy_) Enqueue(holding, finding.listed.lane);
+    if (changed > 0) AskForLook(holding);
   }
 }
 
 bool Agenda::WaitsBefore(Lane lane, Urgency urgency) const {
   const auto& line = lines_[static_cast<size_t>(lane)];
-  return !line.empty() && line.begin()->first < urgency;
+  return !line.empty() && line.begin()->first.first < urgency;
 }
 
 // A line may still name a holding that has been served meanwhile.
@@ -98,7 +110,7 @@ bool Agenda::TryToBegin(Finding& finding, Lane lane) {
   } else {
     finding.answering_ = std::exchange(finding.due_, std::nullopt);
     finding.busy_ = finding.answering_.has_value();
-    finding.in_doubt_ &= !finding.busy_;
+    if (finding.busy_) finding.holders_changed_ = 0;
   }
   return finding.busy_;
 }

@@ -5,6 +5,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -55,6 +56,8 @@ class Finding {
   [[nodiscard]] bool is_tidy() const {
     return tidy_fingerprint == fingerprint && tidy_gave_way == listed.gave_way;
   }
+  [[nodiscard]] bool is_due() const { return due_.has_value(); }
+  [[nodiscard]] bool holders_have_changed() const { return holders_changed_ > 0; }
   // From when a blob is lost until all have been found. To a new healer, lost ones are only away.
   [[nodiscard]] bool IsDamaged(bool was_so) const {
     return (left.blobs_lost > 0 && (!source_will_do || source_is_gone)) ||
@@ -72,8 +75,12 @@ class Finding {
   size_t racks = SIZE_MAX;                // That its document could be in.
   std::vector<uint64_t> full_racks;
   Instant begun = Instant::min();
-  uint64_t begun_in = 0;  // The change of the workers.
+  uint64_t begun_in = 0;               // The change of the workers.
+  Instant seen_from = Instant::min();  // When the last look that got to see the blobs began.
   size_t blobs = 0;
+  size_t fewest_copies = 0;  // See HealingPlan.
+  bool is_cache = false;
+  bool holds_up_a_drain = false;
   int looks_that_only_listed = 0;   // In a row.
   std::optional<int64_t> revision;  // Of the record that it read.
   bool failing = false;
@@ -102,7 +109,7 @@ class Finding {
 
   std::optional<uint64_t> due_;        // The number of the request that it is in line for.
   std::optional<uint64_t> answering_;  // The same for the look that is under way.
-  bool in_doubt_ = false;              // The workers have changed since its last look began.
+  size_t holders_changed_ = 0;         // Since its last look began.
   bool tidying_due_ = false;
   bool busy_ = false;
   bool dropped_ = false;
@@ -130,13 +137,16 @@ class Agenda {
   // Asks for a look at each holding whose blobs are not what an earlier look found.
   void Compare(const Stock& stock);
 
-  // After a change of the workers, any known holding may need an urgent copy.
-  void Reconsider(bool draining);
+  // Takes note that workers have changed. `count` says how many of a holding's holders have.
+  void Reconsider(const std::function<size_t(Holding, const Finding&)>& count);
+
+  // That of the most urgent copy that the holding may need.
+  [[nodiscard]] Urgency UrgencyOf(Holding holding) const;
 
   // Whether a holding that may need a more urgent copy waits in the lane.
   [[nodiscard]] bool WaitsBefore(Lane lane, Urgency urgency) const;
 
-  // Whether a look that only rests in the lane would hold up a drain, or an urgent copy.
+  // Whether a look that only rests in the lane would hold up a report, or an urgent copy.
   [[nodiscard]] bool IsPressed(Lane lane) const {
     return (!unanswered_.empty() && *unanswered_.begin() <= awaited_) ||
            WaitsBefore(lane, Urgency::kDataset);
@@ -157,9 +167,9 @@ class Agenda {
   bool TryToBegin(Finding& finding, Lane lane);
 
   Map findings_;
-  std::array<std::multimap<Urgency, Holding>, kLanes> lines_;
+  // By urgency and then by the number of the request, so that no holding is passed over for good.
+  std::array<std::multimap<std::pair<Urgency, uint64_t>, Holding>, kLanes> lines_;
   std::array<Signal, kLanes> enqueued_;
-  bool draining_ = false;
   uint64_t requests_ = 0;
   uint64_t awaited_ = 0;  // The last request that CatchUp has waited for.
   std::set<uint64_t> unanswered_;

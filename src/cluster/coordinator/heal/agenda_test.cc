@@ -17,7 +17,7 @@ class AgendaTest : public testing::Test {
  protected:
   AgendaTest() {
     Add(Holding::kEpoch, 1);
-    agenda_.Reconsider(/*draining=*/true);
+    ChangeHolders(1);
     const Holding epoch = host_->Run(agenda_.Begin(Lane::kSmall));
     agenda_.Find(epoch)->put_off = Urgency::kSmallEpoch;
     agenda_.AskForLook(epoch);
@@ -25,6 +25,10 @@ class AgendaTest : public testing::Test {
   }
 
   void Add(Holding::Kind kind, uint64_t id) { agenda_.Note({kind, OwnerId(id)}, {}); }
+
+  void ChangeHolders(size_t count) {
+    agenda_.Reconsider([count](Holding, const Finding&) { return count; });
+  }
 
   std::vector<uint64_t> LookAtAll() {
     std::vector<uint64_t> ids;
@@ -53,14 +57,38 @@ TEST_F(AgendaTest, NewDatasetsPutOffOnlyTheCopiesOfEpochs) {
 }
 
 TEST_F(AgendaTest, AHoldingMayBeUrgentFromAChangeOfTheWorkersUntilItsNextLook) {
-  agenda_.Reconsider(/*draining=*/true);
+  ChangeHolders(1);
   EXPECT_TRUE(agenda_.WaitsBefore(Lane::kSmall, Urgency::kDataset));
   Add(Holding::kDataset, 2);
-  agenda_.Reconsider(/*draining=*/true);
+  ChangeHolders(1);
   EXPECT_TRUE(agenda_.WaitsBefore(Lane::kSmall, Urgency::kLastCopy));
   EXPECT_THAT(LookAtAll(), ElementsAre(2, 1));
   for (const auto& [holding, finding] : agenda_.all()) agenda_.AskForLook(holding);
   EXPECT_FALSE(agenda_.WaitsBefore(Lane::kSmall, Urgency::kDataset));
+}
+
+TEST_F(AgendaTest, AHoldingIsAsUrgentAsTheCopiesThatItMayHaveLost) {
+  const Holding dataset{Holding::kDataset, OwnerId(2)};
+  Add(dataset.kind, dataset.owner);
+  agenda_.Find(dataset)->fewest_copies = 3;
+  ChangeHolders(0);
+  EXPECT_EQ(agenda_.UrgencyOf(dataset), Urgency::kDataset);
+  for (const Urgency urgency : {Urgency::kDrain, Urgency::kLastCopy, Urgency::kLeavingBlock}) {
+    ChangeHolders(1);
+    EXPECT_EQ(agenda_.UrgencyOf(dataset), urgency);
+  }
+}
+
+TEST_F(AgendaTest, ChangesThatKeepComingPassOverNoHolding) {
+  for (const uint64_t id : {2, 3, 4}) Add(Holding::kDataset, id);
+  std::vector<uint64_t> ids;
+  while (ids.size() < 4) {
+    ChangeHolders(1);
+    const Holding holding = host_->Run(agenda_.Begin(Lane::kSmall));
+    agenda_.End(holding);
+    ids.push_back(holding.owner);
+  }
+  EXPECT_THAT(ids, ElementsAre(2, 3, 4, 2));
 }
 
 }  // namespace

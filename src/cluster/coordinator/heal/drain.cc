@@ -1,7 +1,7 @@
 #include "cluster/coordinator/heal/drain.h"
 
 #include <algorithm>
-#include <ranges>
+#include <map>
 
 #include "cluster/coordinator/catalog/closed_teams.h"
 #include "cluster/coordinator/catalog/keys.h"
@@ -43,25 +43,33 @@ Task<> DrainWatch::FollowDrains() {
 Task<> DrainWatch::Update() {
   co_await FollowDrains();
   if (states_.empty()) co_return;
-  const std::optional<Situation> situation =
-      co_await ReadSituation(coordinator_->catalog.meta, coordinator_->fleet.roster);
+  const Roster& roster = coordinator_->fleet.roster;
+  const std::optional<HealerTerm> term = co_await ReadHealerTerm(coordinator_->catalog.meta);
+  const std::optional<Situation> situation = SituationOf(term, roster);
+  // A drain that is over is checked again whenever the workers change, and stays over meanwhile.
   const auto is_over = [&](const DrainState& state) {
-    return state.waits_for.empty() && state.situation == situation;
+    return state.waits_for.empty() && state.checked_in == situation;
   };
-  if (std::ranges::all_of(std::views::values(states_), is_over)) co_return;
+  std::set<WorkerId> open;
+  std::map<std::string, std::optional<Situation>> own_situations;
+  for (const auto& [id, state] : states_) {
+    if (is_over(state)) continue;
+    open.emplace(ParseId(id).value_or(0));
+    own_situations[id] = SituationOfDrain(term, roster, id);
+  }
+  if (open.empty()) co_return;
   co_await coordinator_->host.Sleep(kDrainNewsAgeMax);
   co_await coordinator_->fleet.roster.DrainsKnown();
   const Instant checked_from = coordinator_->host.Now();
   // A join copies the holders of parts, drained or not, so the parts must be clear before it
   // begins.
-  const Dependence before = co_await check_();
+  const Dependence before = co_await check_(open);
   const Writers writers = co_await ListWriters();
-  const Dependence dependence = co_await check_();
+  const Dependence dependence = co_await check_(open);
   // After the checks, which may have copied such data to workers that had none.
   const std::set<std::string> in_doubt = co_await newer_data_->Update();
   const bool metadata_is_lost = co_await AwaitsRestore();
   // They then wait for a machine that is leaving, so it must not wait for them.
-  const Roster& roster = coordinator_->fleet.roster;
   const bool writers_need_leavers =
       roster.MachinesStaying() < roster.CopiesOwed(coordinator_->options.DocumentCopies());
   // But until a load has heard of the drains, it may put all copies of a block on those that leave.
@@ -70,7 +78,8 @@ Task<> DrainWatch::Update() {
 
   for (auto& [id, state] : states_) {
     if (is_over(state)) continue;
-    state.situation = situation;
+    state.checked_in = situation;
+    state.situation = own_situations.at(id);
     const bool is_notice = state.revision < 0;
     state.waits_for = metadata_is_lost ? kRestore : WhyNeeded(id, is_notice, dependence);
     if (state.waits_for.empty()) state.waits_for = WhyNeeded(id, is_notice, before);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -21,8 +22,8 @@ inline constexpr Duration kLoadsHearOfDrains =
 
 class DrainWatch {
  public:
-  // Checks all data that is recorded when it is called.
-  using Check = std::function<Task<Dependence>()>;
+  // Checks all data of these workers that is recorded when it is called.
+  using Check = std::function<Task<Dependence>(std::set<WorkerId>)>;
 
   DrainWatch(CoordinatorContext& coordinator, NewerDataWatch& newer_data, Check check)
       : coordinator_(&coordinator), newer_data_(&newer_data), check_(std::move(check)) {}

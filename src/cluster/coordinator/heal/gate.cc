@@ -179,18 +179,6 @@ class Gate {
     co_return (co_await catalog_->meta.Commit(std::move(still_open))).has_value();
   }
 
-  Task<> Order(pb::Peer worker, const pb::DeleteBlobs& request) {
-    co_await fleet_.rpc.Ask(std::move(worker), request, kDeletePatience);
-  }
-
-  // The holding gets no copies while it is being tidied, and may now need some.
-  Task<> ThrowOnceWorkersChange() {
-    do {
-      co_await fleet_.host.Sleep(kHeartbeatInterval);
-    } while (fleet_.roster.generation() == generation_);
-    throw Error(ErrorKind::kUnavailable, "the workers have changed");
-  }
-
   // A worker that gave no permit refuses.
   Task<> Delete(WorkerId worker, std::span<const std::string> names) {
     while (!names.empty()) {
@@ -200,8 +188,7 @@ class Gate {
       request.set_permit(permit_);
       request.mutable_names()->Add(batch.begin(), batch.end());
       const pb::Peer& peer = fleet_.roster.Find(worker)->peer();
-      const Result<> deleted =
-          co_await Try(Race(fleet_.host, Order(peer, request), ThrowOnceWorkersChange()));
+      const auto deleted = co_await Try(fleet_.rpc.Ask(peer, request, kDeletePatience));
       if (!deleted.ok()) co_return Hinder(deleted.error().what());
       deleted_ += batch.size();
       names = names.subspan(batch.size());
@@ -213,7 +200,6 @@ class Gate {
   Catalog* catalog_;
   Holding holding_;
   uint64_t permit_;
-  uint64_t generation_ = fleet_.roster.generation();
   std::set<std::string> spared_;
   uint64_t deleted_ = 0;
   std::optional<Error> hindrance_;

@@ -90,7 +90,8 @@ Task<> WhileListed(Healer& healer, Holding holding, Task<> work) {
 Task<Sight> SeeAndPlan(Healer& healer, Holding holding, HealingPlan& plan) {
   const Semaphore::Permit turn = co_await TurnBesideJoins(healer.coordinator, holding);
   SurveyScope scope{.others = healer.stock.Of(holding.owner).workers,
-                    .beside_jobs = healer.jobs_running};
+                    .beside_jobs = healer.jobs_running,
+                    .skips_overdue = true};
   Sight sight = co_await See(healer.coordinator, holding, std::move(scope));
   plan = co_await PlanHealing(healer.coordinator.host, sight);
   co_return sight;
@@ -100,6 +101,12 @@ Task<uint64_t> Delete(CoordinatorContext& coordinator, Holding holding,
                       std::vector<WorkerId> workers) {
   const Semaphore::Permit turn = co_await TurnBesideJoins(coordinator, holding);
   co_return co_await DeleteLeftovers(coordinator, holding, std::move(workers));
+}
+
+// A holding gets no copies while it is being tidied, and may now need some.
+Task<> ThrowOnceHoldersChange(Host& host, const Finding& finding) {
+  while (!finding.holders_have_changed()) co_await host.Sleep(kReviewInterval);
+  throw Error(ErrorKind::kUnavailable, "its holders have changed");
 }
 
 std::vector<OwnerId> SourcesOf(const Sight& sight) {
@@ -164,13 +171,14 @@ Urgency UsualUrgency(const Sight& sight, Lane lane) {
   if (sight.holding.kind == Holding::kEpoch) {
     return lane == Lane::kSmall ? Urgency::kSmallEpoch : Urgency::kLargeEpoch;
   }
-  return sight.inventory.cached ? Urgency::kLeavingCache : Urgency::kDataset;
+  if (sight.inventory.cached) return Urgency::kLeavingCache;
+  return sight.survey.losses_pile_up() ? Urgency::kDrain : Urgency::kDataset;
 }
 
 Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
   Host& host = healer.coordinator.host;
-  const std::function<bool()> fleet_has_changed = healer.WatchFleet();
   finding.put_off.reset();
+  finding.holds_up_a_drain = false;
   HealingPlan plan;
   Result<Sight> seen = co_await Try(SeeAndPlan(healer, holding, plan));
   if (seen.Is(ErrorKind::kUnavailable))
@@ -180,6 +188,11 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
   finding.source_will_do = has_source && !finding.failing;
   finding.left = plan.left;
   finding.blobs = sight.inventory.blobs.size();
+  finding.seen_from = finding.begun;
+  finding.fewest_copies = plan.fewest_copies;
+  finding.is_cache = sight.inventory.cached;
+  finding.holds_up_a_drain = std::ranges::any_of(
+      plan.left.needed.workers, std::bind_front(&Roster::Drains, &healer.coordinator.fleet.roster));
   finding.has_too_many_sets = plan.has_too_many_sets;
   finding.only_strays_on.clear();
   finding.fingerprint = sight.survey.fingerprint();
@@ -203,11 +216,12 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
   // However often the workers change, no more than half of the time goes into seeing.
   const Instant earliest_end = host.Now() + (host.Now() - finding.begun);
   Rivals rivals{
-      .fleet_has_changed = [&] { return host.Now() >= earliest_end && fleet_has_changed(); },
+      .holders_have_changed =
+          [&] { return host.Now() >= earliest_end && finding.holders_have_changed(); },
       .wait_before = std::bind_front(&Agenda::WaitsBefore, &healer.agenda, finding.listed.lane)};
   const Mended mended = co_await Mend(healer.coordinator, healer.copier, sight, plan, urgency,
                                       std::move(rivals), finding.left);
-  if (!fleet_has_changed()) finding.put_off = mended.put_off;
+  finding.put_off = mended.put_off;
   finding.looks_that_only_listed = mended.only_listed ? finding.looks_that_only_listed + 1 : 0;
   const bool changed = mended.changed || mended.put_off;
   const bool rearranges = MustRearrange(healer, finding, plan);
@@ -388,9 +402,20 @@ Task<> Healer::Look(Holding holding, Finding& finding) {
   if (finding.left.copies_away > 0) finding.look.at = host.Now() + kAwayPause;
 }
 
+// Of a holding that cannot be seen, any blob may be needed, and may be on any silent worker.
+Task<Dependence> Healer::FindDependence(Holding holding) {
+  HealingPlan plan;
+  const bool is_seen = (co_await Try(SeeAndPlan(*this, holding, plan))).ok();
+  if (is_seen) co_return plan.left.needed;
+  if (co_await IsRemoved(coordinator, holding)) co_return Dependence();
+  const std::vector<WorkerId>& holders = stock.Of(holding.owner).workers;
+  co_return Dependence{.workers = {holders.begin(), holders.end()}, .on_all_silent = true};
+}
+
 Task<> Healer::Tidy(Holding holding, Finding& finding) {
   const uint32_t gave_way = finding.listed.gave_way;
-  Task<> tidy = RearrangeAndDelete(*this, holding, finding);
+  Task<> tidy = Race(coordinator.host, RearrangeAndDelete(*this, holding, finding),
+                     ThrowOnceHoldersChange(coordinator.host, finding));
   if ((co_await Try(WhileListed(*this, holding, std::move(tidy)))).ok()) {
     finding.tidy_gave_way = gave_way;
     finding.tidy = {};

@@ -22,6 +22,9 @@ struct Healer {
   // only for workers. What must be read from a source is read beside the looks.
   Task<> Look(Holding holding, Finding& finding);
 
+  // Whom the holding relies on just now. It copies nothing, so it need not wait for a look.
+  Task<Dependence> FindDependence(Holding holding);
+
   // Moves copies as the finding asks, and deletes the leftovers.
   Task<> Tidy(Holding holding, Finding& finding);
 

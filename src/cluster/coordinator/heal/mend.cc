@@ -4,6 +4,7 @@
 #include <array>
 #include <deque>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <utility>
@@ -23,6 +24,9 @@ constexpr size_t kBlobsInACallMax = 8;
 constexpr size_t kCallsForEachWorkerMin = 128;
 constexpr uint64_t kBytesInACallMax = 512 * kMiB;
 
+constexpr Duration kDrainIsNew = 1min;
+constexpr Duration kDrainWaits = 3s;  // For the saving of an outdated document.
+
 std::vector<WorkerId> Joined(std::vector<WorkerId> workers, const std::vector<WorkerId>& more) {
   workers.insert(workers.end(), more.begin(), more.end());
   return workers;
@@ -36,7 +40,7 @@ std::vector<WorkerId> ToList(const pb::Blob& blob, const Copies& copies, CopyCou
   }
   if (holders.size() >= counts.wanted) return holders;
   if (holders.size() < std::max(counts.possible, counts.owed) || !copies.away.empty()) {
-    holders = Joined(holders, copies.other);
+    holders = Joined(holders, OthersReliedOn(blob, copies, counts));
   }
   return Joined(Joined(holders, copies.away), copies.gone);
 }
@@ -44,7 +48,7 @@ std::vector<WorkerId> ToList(const pb::Blob& blob, const Copies& copies, CopyCou
 // Of the next copy of a blob with so many good ones.
 Urgency UrgencyOf(size_t good, Urgency ordinary) {
   if (ordinary == Urgency::kLeavingCache) return ordinary;
-  if (ordinary != Urgency::kDataset) return good == 0 ? Urgency::kLeavingSegment : ordinary;
+  if (ordinary > Urgency::kDataset) return good == 0 ? Urgency::kLeavingSegment : ordinary;
   if (good == 0) return Urgency::kLeavingBlock;
   return good == 1 ? Urgency::kLastCopy : ordinary;
 }
@@ -55,21 +59,23 @@ Task<> UntilADrainWaits(Fleet fleet, const Sight& sight, const Rivals& rivals, b
   uint64_t bytes = 0;
   for (const Pointer& pointer : sight.inventory.pointers) bytes += pointer.document.size();
   co_await host.Sleep(1s * (bytes / kMiB));
-  while (!rivals.fleet_has_changed()) co_await host.Sleep(kReviewInterval);
-  for (const Instant since = host.Now(); !HoldsUpADrain(fleet.roster, since, host.Now());) {
+  while (!rivals.holders_have_changed()) co_await host.Sleep(kReviewInterval);
+  const Instant since = host.Now();
+  co_await host.Sleep(kDrainWaits);
+  while (fleet.roster.last_drain_began() <= since - kDrainIsNew)
     co_await host.Sleep(kReviewInterval);
-  }
   waits = true;
 }
 
 class Mender {
  public:
   Mender(CoordinatorContext& coordinator, Copier& copier, const Sight& sight, Urgency urgency,
-         CopyBatch& batch, Shortfall& left)
+         const std::set<WorkerId>& drains, CopyBatch& batch, Shortfall& left)
       : fleet_(coordinator.fleet),
         copier_(&copier),
         sight_(&sight),
         urgency_(urgency),
+        drains_(&drains),
         batch_(&batch),
         left_(&left) {}
 
@@ -77,7 +83,7 @@ class Mender {
   Task<> TakeOn(size_t level) {
     const CopyCounts counts = sight_->counts;
     const auto is_due = [&](const BlobGroup& group, const Copies& copies) {
-      return LevelOf(group.blob, copies, counts) == level &&
+      return LevelOf(group.blob, copies, counts) == level && IsInScope(group.blob, copies) &&
              (counts.Missing(copies) > 0 ||
               !std::ranges::is_permutation(ToList(group.blob, copies, counts),
                                            HoldersOf(group.blob)));
@@ -94,12 +100,22 @@ class Mender {
         begin += bundles_.back().numbers.size();
       }
     });
+    std::fill(open_.begin() + static_cast<ptrdiff_t>(level), open_.end(), bundles_.size());
   }
 
-  // Gives each blob its next copy if it has just `level` good ones, and at the last level all.
-  Task<> Raise(size_t level) {
-    const auto mend = [this, level](size_t index) { return MendBundle(bundles_[index], level); };
-    co_await copier_->Run(*batch_, bundles_.size(), mend);
+  // Raises all blobs by one level after another, as far as `may_begin` lets it.
+  Task<> Raise(std::function<bool(size_t level)> may_begin) {
+    const auto step = [&](size_t level, size_t index) {
+      if (levels_begun_ == level && may_begin(level)) ++levels_begun_;
+      return RaiseBundle(bundles_[index], level);
+    };
+    while (levels_begun_ < kLevels && open_[levels_begun_] == 0) ++levels_begun_;
+    co_await copier_->Run(*batch_, std::vector(open_.begin(), open_.end()), step);
+  }
+
+  // The lowest that some blob has yet to be raised from. kLevels if there is none.
+  [[nodiscard]] size_t level() const {
+    return std::ranges::find_if(open_, [](size_t count) { return count > 0; }) - open_.begin();
   }
 
   Task<HolderChanges> Changes() {
@@ -112,7 +128,11 @@ class Mender {
     co_return changes;
   }
 
-  [[nodiscard]] bool has_work() const { return !bundles_.empty(); }
+  [[nodiscard]] Urgency UrgencyAt(size_t level) const {
+    const Urgency urgency = UrgencyOf(level, urgency_);
+    return drains_->empty() ? urgency : std::min(urgency, Urgency::kDrain);
+  }
+  [[nodiscard]] bool has_rescued() const { return has_rescued_; }  // From draining workers.
   [[nodiscard]] bool round_is_full() const { return blobs_changed_ >= kBlobsInARound; }
   [[nodiscard]] uint64_t copies_made() const { return copies_made_; }
   [[nodiscard]] std::string_view event() const {
@@ -126,7 +146,16 @@ class Mender {
     std::span<const size_t> numbers;
     boost::container::small_vector<WorkerId, 2> made{};
     bool is_begun = false;
+    bool is_busy = false;
+    uint8_t last_level = 0;  // That it has been asked to rise from.
   };
+
+  [[nodiscard]] bool IsInScope(const pb::Blob& blob, const Copies& copies) const {
+    if (drains_->empty() || UrgencyOf(copies.good.size(), urgency_) < Urgency::kDrain) return true;
+    const auto drains = [this](WorkerId worker) { return drains_->contains(worker); };
+    return std::ranges::any_of(HoldersOf(blob), drains) ||
+           std::ranges::any_of(copies.other, drains);
+  }
 
   [[nodiscard]] std::span<const size_t> FirstAlike(std::span<const size_t> numbers) const {
     const Survey& survey = sight_->survey;
@@ -147,8 +176,20 @@ class Mender {
     return copies;
   }
 
+  // If the bundle is still being raised from a lower level, that step goes on to this one.
+  Task<> RaiseBundle(Bundle& bundle, size_t level) {
+    if (level >= levels_begun_) co_return;
+    bundle.last_level = static_cast<uint8_t>(level);
+    if (std::exchange(bundle.is_busy, true)) co_return;
+    for (; level <= bundle.last_level && !round_is_full(); ++level) {
+      if (!batch_->called_off()) co_await MendBundle(bundle, level);
+      if (!batch_->called_off()) --open_[level];
+    }
+    bundle.is_busy = false;
+  }
+
+  // Gives each blob its next copy if it has just `level` good ones, and at the last level all.
   Task<> MendBundle(Bundle& bundle, size_t level) {
-    if (batch_->called_off() || round_is_full()) co_return;
     std::vector<pb::Blob> blobs;
     blobs.reserve(bundle.numbers.size());
     for (const size_t number : bundle.numbers) blobs.push_back(sight_->survey.BlobAt(number));
@@ -163,12 +204,13 @@ class Mender {
            (level + 1 == numbers_.size() || copies.good.size() == level)) {
       const std::optional<WorkerId> worker =
           co_await copier_->Copy(cargo, copies.Readable(), Joined(copies.good, copies.away),
-                                 UrgencyOf(level, urgency_), sight_->set_size(), batch_);
+                                 UrgencyAt(level), sight_->set_size(), batch_);
       if (!worker) break;
       if (bundle.made.empty()) blobs_changed_ += blobs.size();
       copies.good.push_back(*worker);
       bundle.made.push_back(*worker);
       copies_made_ += blobs.size();
+      has_rescued_ |= level == 0;
       // The last one counts as missing until the next survey has found it listed.
       if (left_->copies_missing > blobs.size()) left_->copies_missing -= blobs.size();
       left_->bytes_missing -= std::min(left_->bytes_missing, cargo.bytes);
@@ -187,44 +229,48 @@ class Mender {
   Copier* copier_;
   const Sight* sight_;
   Urgency urgency_;
+  const std::set<WorkerId>* drains_;  // If any, only their blobs and last copies are taken on.
   CopyBatch* batch_;
   Shortfall* left_;
   std::array<std::vector<size_t>, kLevels> numbers_;  // Of the blobs, by the level they began at.
   std::deque<Bundle> bundles_;
+  std::array<size_t, kLevels> open_{};  // How many bundles have yet to be raised from each level.
+  size_t levels_begun_ = 0;
+  bool has_rescued_ = false;
   uint64_t blobs_changed_ = 0;
   uint64_t copies_made_ = 0;
   bool only_spares_ = sight_->holding.kind == Holding::kEpoch;  // No listed copy was lost.
 };
 
-}  // namespace
-
-Task<Mended> Mend(CoordinatorContext& coordinator, Copier& copier, const Sight& sight,
-                  const HealingPlan& plan, Urgency urgency, Rivals rivals, Shortfall& left) {
-  Urgency present = Urgency::kCommit;
-  CopyBatch batch(coordinator.host, [&] {
-    return rivals.fleet_has_changed() ||
-           rivals.wait_before(std::min(present, Urgency::kLeavingCache));
-  });
-  Mender mender(coordinator, copier, sight, urgency, batch, left);
+// Mends what the workers in `drains` are needed for, or everything if there are none.
+Task<Mended> MendFor(const std::set<WorkerId>& drains, CoordinatorContext& coordinator,
+                     Copier& copier, const Sight& sight, const HealingPlan& plan, Urgency urgency,
+                     const Rivals& rivals, Shortfall& left) {
+  std::function<bool()> is_outdated;
+  CopyBatch batch(coordinator.host, [&] { return is_outdated(); }, CopyBatch::Rest::kHandedOn);
+  Mender mender(coordinator, copier, sight, urgency, drains, batch, left);
   const bool can_save =
       coordinator.fleet.roster.MachinesWritable() >= sight.document_counts.possible;
-  Mended mended;
-  for (size_t level = 0; level < kLevels && !mended.put_off; ++level) {
+  // What has been rescued from draining workers is listed at once, in a document that stays.
+  const auto must_list = [&] {
+    return mender.level() > 0 && (mender.has_rescued() || (plan.document_is_leaving && can_save));
+  };
+  is_outdated = [&] {
+    return must_list() || rivals.holders_have_changed() ||
+           rivals.wait_before(std::min(mender.UrgencyAt(mender.level()), Urgency::kDataset));
+  };
+  for (size_t level = 0; level < kLevels; ++level) {
     if (plan.to_mend[level] > 0) co_await mender.TakeOn(level);
-    if (!mender.has_work()) continue;
-    // What has been rescued from draining workers is listed at once, in a document that stays.
-    const bool has_rescued = (level == 1 && mender.copies_made() > 0) ||
-                             (level > 0 && plan.document_is_leaving && can_save);
-    if (has_rescued || rivals.wait_before(UrgencyOf(level, urgency))) {
-      mended.put_off = UrgencyOf(level, urgency);
-      break;
-    }
-    present = UrgencyOf(level, urgency);
-    co_await mender.Raise(level);
-    if (mender.round_is_full() || batch.called_off()) mended.put_off = present;
-    // A document may take long to reach a slow worker. The next look finds these copies anyway.
-    if (level == 0 && batch.called_off() && !plan.document_is_leaving) co_return mended;
   }
+  bool makes_way = must_list();
+  co_await mender.Raise([&](size_t level) {
+    makes_way |= rivals.wait_before(mender.UrgencyAt(level));
+    return !makes_way;
+  });
+  Mended mended;
+  if (mender.level() < kLevels) mended.put_off = mender.UrgencyAt(mender.level());
+  // A document may take long to reach a slow worker. The next look finds these copies anyway.
+  if (mender.level() == 0 && batch.called_off() && !plan.document_is_leaving) co_return mended;
   HolderChanges changes = co_await mender.Changes();
   for (const std::string& document : plan.to_save) {
     if (can_save) changes[document];
@@ -241,6 +287,21 @@ Task<Mended> Mend(CoordinatorContext& coordinator, Copier& copier, const Sight& 
   mended.changed = true;
   mended.only_listed = mender.copies_made() == 0;
   co_return mended;
+}
+
+}  // namespace
+
+Task<Mended> Mend(CoordinatorContext& coordinator, Copier& copier, const Sight& sight,
+                  const HealingPlan& plan, Urgency urgency, Rivals rivals, Shortfall& left) {
+  std::set<WorkerId> drains = plan.left.needed.workers;
+  std::erase_if(drains, [&](WorkerId worker) { return !coordinator.fleet.roster.Drains(worker); });
+  if (!drains.empty()) {
+    const Mended mended =
+        co_await MendFor(drains, coordinator, copier, sight, plan, urgency, rivals, left);
+    if (mended.changed || mended.put_off) co_return mended;
+    drains.clear();
+  }
+  co_return co_await MendFor(drains, coordinator, copier, sight, plan, urgency, rivals, left);
 }
 
 }  // namespace eshuf

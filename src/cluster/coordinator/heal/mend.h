@@ -14,7 +14,7 @@ namespace eshuf {
 
 // What other holdings need, which may be more urgent.
 struct Rivals {
-  std::function<bool()> fleet_has_changed;   // Since this holding was seen.
+  std::function<bool()> holders_have_changed;  // Since this holding was seen.
   std::function<bool(Urgency)> wait_before;  // Whether one waits for a look, and goes before that.
 };
 
@@ -25,9 +25,10 @@ struct Mended {
 };
 
 // Gives each blob its number of copies on workers that stay, and unlists no good one. All get a
-// first such copy before any gets a second, and a second before any gets more. `urgency` is that of
-// a copy that is not one of the last. `left` begins as the plan's, and shrinks as copies are made.
-// Throws as PublishHolders does.
+// first such copy before any gets a second, and a second before any gets more. But what a drain
+// waits for is copied and listed before all that is not urgent. `urgency` is that of a copy that is
+// not one of the last. `left` begins as the plan's, and shrinks as copies are made. Throws as
+// PublishHolders does.
 Task<Mended> Mend(CoordinatorContext& coordinator, Copier& copier, const Sight& sight,
                   const HealingPlan& plan, Urgency urgency, Rivals rivals, Shortfall& left);
 

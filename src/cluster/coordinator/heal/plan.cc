@@ -22,7 +22,7 @@ void Count(const BlobGroup& group, const Copies& copies, CopyCounts counts, Shor
   // A machine that is leaving stays listed while it owes a copy that no other can take.
   const size_t listed = CountListed(blob, copies.good);
   const bool has_no_heir = listed >= counts.possible && listed < counts.owed;
-  for (const WorkerId worker : copies.other) {
+  for (const WorkerId worker : OthersReliedOn(blob, copies, counts)) {
     if (is_short || (Lists(blob, worker) && !has_no_heir)) left.needed.workers.insert(worker);
   }
   if (is_short) left.needed.workers.insert(copies.gone.begin(), copies.gone.end());
@@ -74,6 +74,11 @@ BlobGroup Alone(const pb::Blob& blob) { return {.blob = blob, .bytes = blob.size
 
 }  // namespace
 
+void Dependence::Add(const Dependence& other) {
+  workers.insert(other.workers.begin(), other.workers.end());
+  on_all_silent |= other.on_all_silent;
+}
+
 void Shortfall::Add(const Shortfall& other) {
   copies_missing += other.copies_missing;
   bytes_missing += other.bytes_missing;
@@ -82,8 +87,17 @@ void Shortfall::Add(const Shortfall& other) {
   bytes_lost += other.bytes_lost;
   largest_lost = std::max(largest_lost, other.largest_lost);
   blobs_sharing_racks += other.blobs_sharing_racks;
-  needed.workers.insert(other.needed.workers.begin(), other.needed.workers.end());
-  needed.on_all_silent |= other.needed.on_all_silent;
+  needed.Add(other.needed);
+}
+
+std::vector<WorkerId> OthersReliedOn(const pb::Blob& blob, const Copies& copies,
+                                     CopyCounts counts) {
+  std::vector<WorkerId> others = copies.other;
+  const size_t listed = CountListed(blob, others);
+  if (!copies.good.empty() && CountListed(blob, copies.good) + listed >= counts.wanted) {
+    others.resize(listed);
+  }
+  return others;
 }
 
 std::optional<size_t> LevelOf(const pb::Blob& blob, const Copies& copies, CopyCounts counts) {
@@ -102,6 +116,7 @@ Task<HealingPlan> PlanHealing(Host& host, const Sight& sight) {
     if (IsDocumentName(blob.name())) return;
     for (const WorkerId holder : HoldersOf(blob)) plan.stored_bytes[holder] += group.bytes;
     if (!copies.readable()) return CountLost(group, copies, plan.left);
+    plan.fewest_copies = std::min(plan.fewest_copies, copies.good.size());
     plan.has_surplus_copies |= copies.good.size() >= sight.counts.wanted &&
                                copies.good.size() + copies.other.size() > sight.counts.wanted;
     plan.has_leftovers |= !Needless(sight, blob, copies, sight.counts).empty();
@@ -121,6 +136,7 @@ Task<HealingPlan> PlanHealing(Host& host, const Sight& sight) {
     plan.has_leftovers |= copies.good.size() + copies.other.size() > sight.document_counts.wanted;
     copies.good.resize(CountListed(document, copies.good));
     copies.other.resize(CountListed(document, copies.other));
+    plan.fewest_copies = std::min(plan.fewest_copies, copies.good.size());
     Count(Alone(document), copies, sight.document_counts, plan.left);
     const bool must_move = !copies.other.empty() && !sight.documents_need_leavers;
     if (must_move || sight.document_counts.Missing(copies) > 0) {

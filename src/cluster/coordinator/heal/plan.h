@@ -21,6 +21,8 @@ namespace eshuf {
 struct Dependence {
   std::set<WorkerId> workers;
   bool on_all_silent = false;  // Something has not been found, and any of them may have it.
+
+  void Add(const Dependence& other);
 };
 
 // What is wrong with stored data.
@@ -49,6 +51,7 @@ struct HealingPlan {
 
   // How many blobs lack copies or are wrongly listed, by LevelOf.
   std::array<uint64_t, kLevels> to_mend{};
+  size_t fewest_copies = SIZE_MAX;   // The good ones of any blob that can be read.
   std::set<std::string> to_save;     // Documents are not copied, but saved anew.
   bool document_is_leaving = false;  // Only draining workers have one of those.
 
@@ -63,6 +66,10 @@ Task<HealingPlan> PlanHealing(Host& host, const Sight& sight);
 
 // Of a block or segment that is to be mended: 0 with no good copy, 1 with one, and 2 with more.
 std::optional<size_t> LevelOf(const pb::Blob& blob, const Copies& copies, CopyCounts counts);
+
+// Of `copies.other`, those that the blob relies on. An unlisted copy has been replaced already, and
+// is not called back for the sake of listed workers that are leaving in their turn.
+std::vector<WorkerId> OthersReliedOn(const pb::Blob& blob, const Copies& copies, CopyCounts counts);
 
 // What is wrong with a holding whose documents cannot be read, by a survey of those.
 Shortfall LostDocuments(std::span<const Pointer> pointers, const Survey& survey);

@@ -18,32 +18,118 @@ constexpr const char* kReportKey = "healing/report";
 // A write that timed out, or one of an earlier healer, may be applied after a later one.
 constexpr Duration kRewritePeriod = 10s;
 
-nlohmann::json ToJson(std::optional<Situation> situation) {
-  return situation ? nlohmann::json(*situation) : nlohmann::json();
+template <typename Hash>
+nlohmann::json HashToJson(std::optional<Hash> hash) {
+  return hash ? nlohmann::json(*hash) : nlohmann::json();
+}
+
+template <typename Hash>
+std::optional<Hash> HashIn(const nlohmann::json& object, const char* field) {
+  const nlohmann::json value = object.value(field, nlohmann::json());
+  return value.is_number() ? std::optional(value.get<Hash>()) : std::nullopt;
+}
+
+// Calls `visit` with the name and the field of each count that the API shows.
+void ForEachCount(auto& report, const auto& visit) {
+  visit("checked", report.checked);
+  visit("to_check", report.to_check);
+  visit("copies_missing", report.left.copies_missing);
+  visit("dataset_copies_missing", report.dataset_copies_missing);
+  visit("bytes_missing", report.left.bytes_missing);
+  visit("bytes_copied", report.bytes_copied);
+  visit("copies_away", report.left.copies_away);
+  visit("blobs_lost", report.left.blobs_lost);
+  visit("blobs_sharing_racks", report.left.blobs_sharing_racks);
+}
+
+// What the stored report and the API's have in common.
+nlohmann::json FindingsOf(const HealingReport& report) {
+  nlohmann::json findings{{"troubled", report.troubled}, {"damaged", report.damaged}};
+  ForEachCount(report, [&](const char* name, uint64_t count) { findings[name] = count; });
+  return findings;
+}
+
+std::string EncodeReport(const HealingReport& report) {
+  nlohmann::json stored = FindingsOf(report);
+  stored["version"] = 2;
+  stored["term"] = HashToJson(report.term);
+  stored["situation"] = HashToJson(report.situation);
+  stored["copies"] = report.copies;
+  stored["dispensable"] = nlohmann::json::array();
+  for (const WorkerId worker : report.dispensable) stored["dispensable"].push_back(IdText(worker));
+  stored["drains"] = nlohmann::json::object();
+  for (const auto& [id, state] : report.drains) {
+    stored["drains"][id] = {{"revision", state.revision},
+                            {"situation", HashToJson(state.situation)},
+                            {"waits_for", state.waits_for}};
+  }
+  return stored.dump();
+}
+
+// The reports of earlier releases lack some fields.
+HealingReport DecodeReport(const std::string& text) {
+  const nlohmann::json stored = nlohmann::json::parse(text);
+  HealingReport report{.term = HashIn<HealerTerm>(stored, "term"),
+                       .situation = HashIn<Situation>(stored, "situation"),
+                       .copies = stored.value("copies", 0U),
+                       .troubled = stored.value("troubled", std::vector<std::string>()),
+                       .damaged = stored.value("damaged", std::set<std::string>())};
+  ForEachCount(report,
+               [&](const char* name, uint64_t& count) { count = stored.value(name, uint64_t{0}); });
+  for (const std::string& id : stored.value("dispensable", std::vector<std::string>())) {
+    report.dispensable.emplace(ParseId(id).value_or(0));
+  }
+  const nlohmann::json drains = stored.value("drains", nlohmann::json::object());
+  for (const auto& [id, state] : drains.items()) {
+    if (!state.is_object()) continue;
+    report.drains[id] = {.revision = state.value("revision", int64_t{0}),
+                         .situation = HashIn<Situation>(state, "situation"),
+                         .waits_for = state.value("waits_for", "")};
+  }
+  return report;
 }
 
 uint64_t HashOf(const std::array<uint64_t, 3>& numbers) {
   return XXH3_64bits(numbers.data(), sizeof(numbers));
 }
 
+uint64_t HashOfWorker(const Member& member) {
+  if (!member.live) return 0;
+  const uint64_t disk = (member.FailedItsTest() ? 2 : 0) + (member.disk_fails() ? 1 : 0);
+  // The healer counts on no copy of a drained worker.
+  return HashOf({member.id(), StateOf(member.heartbeat), member.duty == Duty::kDrained ? 0 : disk});
+}
+
+std::optional<Situation> InTerm(std::optional<HealerTerm> term, uint64_t workers) {
+  if (!term) return std::nullopt;
+  return Situation{HashOf({static_cast<uint64_t>(*term), workers})};
+}
+
 }  // namespace
 
-Task<std::optional<Situation>> ReadSituation(MetaStore& meta, const Roster& roster) {
+Task<std::optional<HealerTerm>> ReadHealerTerm(MetaStore& meta) {
   const std::optional<MetaEntry> claim = co_await meta.Get(kHealerKey);
   if (!claim || co_await meta.Get(keys::Of(keys::kRestoring))) co_return std::nullopt;
   const MetaGlimpse restored = co_await meta.Glimpse(keys::Of(keys::kRestored));
-  co_return Situation{
-      HashOf({static_cast<uint64_t>(claim->revision), restored.count, HashOfWorkers(roster)})};
+  co_return HealerTerm{HashOf({static_cast<uint64_t>(claim->revision), restored.count})};
+}
+
+std::optional<Situation> SituationOf(std::optional<HealerTerm> term, const Roster& roster) {
+  return InTerm(term, HashOfWorkers(roster));
+}
+
+// A worker that a release before 0.3.0 drained by its name could be any one.
+std::optional<Situation> SituationOfDrain(std::optional<HealerTerm> term, const Roster& roster,
+                                          const std::string& id) {
+  const std::optional<uint64_t> number = ParseId(id);
+  if (!number) return SituationOf(term, roster);
+  const Member* const worker = roster.Find(WorkerId(*number));
+  return InTerm(term, worker == nullptr ? 0 : HashOfWorker(*worker));
 }
 
 uint64_t HashOfWorkers(const Roster& roster) {
   uint64_t sum = 0;
-  for (const auto& [id, member] : roster.members()) {
-    if (!member.live) continue;
-    const uint64_t disk = (member.FailedItsTest() ? 2 : 0) + (member.disk_fails() ? 1 : 0);
-    // The healer counts on no copy of a drained worker.
-    sum += HashOf({id, StateOf(member.heartbeat), member.duty == Duty::kDrained ? 0 : disk});
-  }
+  for (const auto& [id, member] : roster.members()) sum += HashOfWorker(member);
   return sum;
 }
 
@@ -62,29 +148,7 @@ Task<std::map<std::string, Drain>> ListDrains(MetaStore& meta, const Roster& ros
 }
 
 Task<> ReportWriter::Write(const HealingReport& report) {
-  nlohmann::json drains = nlohmann::json::object();
-  for (const auto& [id, state] : report.drains) {
-    drains[id] = {{"revision", state.revision},
-                  {"situation", ToJson(state.situation)},
-                  {"waits_for", state.waits_for}};
-  }
-  const std::string text = nlohmann::json{
-      {"version", 2},
-      {"situation", ToJson(report.situation)},
-      {"copies", report.copies},
-      {"checked", report.checked},
-      {"to_check", report.to_check},
-      {"copies_missing", report.left.copies_missing},
-      {"dataset_copies_missing", report.dataset_copies_missing},
-      {"bytes_missing", report.left.bytes_missing},
-      {"bytes_copied", report.bytes_copied},
-      {"copies_away", report.left.copies_away},
-      {"blobs_lost", report.left.blobs_lost},
-      {kBytesOutOfReach, report.left.bytes_lost},
-      {"blobs_sharing_racks", report.left.blobs_sharing_racks},
-      {"troubled", report.troubled},
-      {"damaged", report.damaged},
-      {"drains", drains}}.dump();
+  const std::string text = EncodeReport(report);
   if (text == written_ && host_->Now() - written_at_ < kRewritePeriod) co_return;
   written_.clear();
   MetaTransaction put{.puts = {{.key = kReportKey, .value = text}}};
@@ -96,54 +160,58 @@ Task<> ReportWriter::Write(const HealingReport& report) {
 Task<std::set<std::string>> ReadDamaged(MetaStore& meta) {
   const std::optional<MetaEntry> stored = co_await meta.Get(kReportKey);
   if (!stored) co_return std::set<std::string>();
-  co_return nlohmann::json::parse(stored->value).value("damaged", std::set<std::string>());
+  co_return DecodeReport(stored->value).damaged;
 }
 
-Task<nlohmann::json> ReadReport(MetaStore& meta, const Roster& roster, uint32_t copies) {
+Task<HealingStatus> ReadReport(MetaStore& meta, const Roster& roster, uint32_t copies) {
   const std::optional<MetaEntry> stored = co_await meta.Get(kReportKey);
   if (!stored) throw Error(ErrorKind::kUnavailable, "the stored data has not been checked yet");
-  nlohmann::json report = nlohmann::json::parse(stored->value);
+  HealingStatus status{.report = DecodeReport(stored->value)};
+  HealingReport& report = status.report;
   const std::map<std::string, Drain> drains = co_await ListDrains(meta, roster);
-  const std::optional<Situation> situation = co_await ReadSituation(meta, roster);
-  const auto is_of_now = [&](const nlohmann::json& finding) {
-    return situation && finding.value("situation", nlohmann::json()) == ToJson(situation);
-  };
-  report["current"] = is_of_now(report) && report.value("copies", 0U) >= roster.CopiesOwed(copies);
-  report.erase("situation");
-  report.erase("copies");
-  if (report["current"] == false) {
+  const std::optional<HealerTerm> term = co_await ReadHealerTerm(meta);
+  if (!term || report.term != term) report.dispensable.clear();
+  status.current = term && report.situation == SituationOf(term, roster) &&
+                   report.copies >= roster.CopiesOwed(copies);
+  if (!status.current) {
     if (!roster.HearsMost()) {
       throw Error(ErrorKind::kUnavailable, "too few workers are heard to tell which copies exist");
     }
-    report["to_check"] = std::max<uint64_t>(
-        {report.value("to_check", uint64_t{0}), report.value("checked", uint64_t{0}), 1});
+    report.to_check = std::max<uint64_t>({report.to_check, report.checked, 1});
   }
-  const nlohmann::json found = report.value("drains", nlohmann::json::object());
-  report.erase("drains");
-  report["version"] = 1;
-  report["drained"] = nlohmann::json::array();
-  report["draining"] = nlohmann::json::object();
-  report["drains"] = nlohmann::json::object();
   const std::map<std::string, const Member*> workers = roster.ByName();
   std::map<std::string, std::string> names;
   for (const auto& [name, worker] : workers) names[IdText(worker->id())] = name;
   for (const auto& [id, drain] : drains) {
     const bool is_replaced = !names.contains(id) && workers.contains(drain.name);
     if (is_replaced) continue;
-    const std::string& name =
-        names.try_emplace(id, drain.name.empty() ? id : drain.name).first->second;
     // What was found about an earlier drain of the same worker says nothing about this one.
-    const bool is_current =
-        found.contains(id) && found[id]["revision"] == drain.revision && is_of_now(found[id]);
-    const std::string wait = is_current ? found[id]["waits_for"] : "the next check";
-    report["drains"][id] = wait;
-    if (wait.empty()) {
-      report["drained"].push_back(name);
+    const auto found = report.drains.find(id);
+    const bool holds = term && found != report.drains.end() &&
+                       found->second.revision == drain.revision &&
+                       found->second.situation == SituationOfDrain(term, roster, id);
+    status.drains[id] = {
+        .name = names.try_emplace(id, drain.name.empty() ? id : drain.name).first->second,
+        .waits_for = holds ? found->second.waits_for : "the next check"};
+  }
+  co_return status;
+}
+
+nlohmann::json ToJson(const HealingStatus& status) {
+  nlohmann::json body = FindingsOf(status.report);
+  body["version"] = 1;
+  body["current"] = status.current;
+  body["drained"] = nlohmann::json::array();
+  body["draining"] = body["drains"] = nlohmann::json::object();
+  for (const auto& [id, drain] : status.drains) {
+    body["drains"][id] = drain.waits_for;
+    if (drain.waits_for.empty()) {
+      body["drained"].push_back(drain.name);
     } else {
-      report["draining"][name] = wait;
+      body["draining"][drain.name] = drain.waits_for;
     }
   }
-  co_return report;
+  return body;
 }
 
 }  // namespace eshuf

@@ -17,17 +17,23 @@ namespace eshuf {
 
 inline constexpr const char* kHealerKey = "healing/healer";
 
-// A field of the report that the API leaves out. See Shortfall::bytes_lost.
-inline constexpr const char* kBytesOutOfReach = "bytes_out_of_reach";
+// Changes with the healer, and with each restore.
+enum class HealerTerm : uint64_t {};
+
+// No value while there is no healer, or while a backup is being restored.
+Task<std::optional<HealerTerm>> ReadHealerTerm(MetaStore& meta);
 
 // What the healer's findings rest on: those made in one situation say nothing about another. It is
-// a hash of the healer's claim, of the restores, and of each live worker's id, state and whether
+// a hash of the healer's term, and of each live worker's id, state and whether
 // its disk fails unless it is drained, and so the same on all coordinators that hear the same
 // workers.
 enum class Situation : uint64_t {};
 
-// No value while there is no healer, or while a backup is being restored.
-Task<std::optional<Situation>> ReadSituation(MetaStore& meta, const Roster& roster);
+std::optional<Situation> SituationOf(std::optional<HealerTerm> term, const Roster& roster);
+
+// The same with only the worker of this drain, whose end no other worker's change undoes.
+std::optional<Situation> SituationOfDrain(std::optional<HealerTerm> term, const Roster& roster,
+                                          const std::string& id);
 
 // The workers' part in it.
 uint64_t HashOfWorkers(const Roster& roster);
@@ -49,8 +55,9 @@ using Writers = std::map<std::string, std::string>;
 struct DrainState {
   int64_t revision = 0;
   Instant began;
-  std::optional<Situation> situation;  // In which the next was found.
-  std::string waits_for;               // Empty once the worker can be stopped.
+  std::optional<Situation> checked_in;  // When `waits_for` was found. So is the next.
+  std::optional<Situation> situation;   // See SituationOfDrain.
+  std::string waits_for;                // Empty once the worker can be stopped.
 
   // Those that were under way when its last copy had moved. They may have left blobs with it, and
   // jobs know only the old holders of their datasets.
@@ -60,6 +67,7 @@ struct DrainState {
 using DrainStates = std::map<std::string, DrainState>;  // As ListDrains.
 
 struct HealingReport {
+  std::optional<HealerTerm> term;
   std::optional<Situation> situation;  // The latest in which everything has been checked.
   uint32_t copies = 0;                 // That datasets were then owed.
   uint64_t checked = 0;
@@ -70,6 +78,22 @@ struct HealingReport {
   std::vector<std::string> troubled;
   std::set<std::string> damaged;  // The datasets that have lost a block or their document.
   DrainStates drains;
+  std::set<WorkerId> dispensable;  // Silent workers that no data needs.
+};
+
+// A report, as far as it holds for the coordinator that has read it.
+struct HealingStatus {
+  struct Drain {
+    std::string name;       // Of the worker.
+    std::string waits_for;  // Empty once the worker can be stopped.
+  };
+
+  // If it is not current, everything is `to_check`. Nobody is `dispensable` by an earlier healer.
+  HealingReport report;
+
+  // The report was made in the situation that this coordinator sees, and for the copies now owed.
+  bool current = false;
+  std::map<std::string, Drain> drains;  // As ListDrains.
 };
 
 class ReportWriter {
@@ -89,10 +113,11 @@ class ReportWriter {
 // The ids of the datasets that the last report, however old, calls damaged.
 Task<std::set<std::string>> ReadDamaged(MetaStore& meta);
 
-// The body of GET /v1/healing. A report that was made in another situation than this coordinator
-// sees, or for fewer copies than datasets are owed of `copies`, is not `current`, and has
-// everything `to_check`. Throws kUnavailable before the first report, and for an old one if this
-// coordinator seems cut off, so that the client asks another.
-Task<nlohmann::json> ReadReport(MetaStore& meta, const Roster& roster, uint32_t copies);
+// Datasets are to have `copies`. Throws kUnavailable before the first report, and for an old one if
+// this coordinator seems cut off, so that the client asks another.
+Task<HealingStatus> ReadReport(MetaStore& meta, const Roster& roster, uint32_t copies);
+
+// The body of GET /v1/healing.
+nlohmann::json ToJson(const HealingStatus& status);
 
 }  // namespace eshuf

@@ -6,6 +6,7 @@
 #include "cluster/coordinator/holdings/search.h"
 #include "cluster/coordinator/membership/absence_timing.h"
 #include "cluster/coordinator/replicas/held_blobs.h"
+#include "cluster/coordinator/replicas/overdue.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
@@ -20,16 +21,19 @@ Task<> AskForPage(RpcClient& rpc, const Member& worker, const pb::TakeStock& req
 
 void NoteMachines(const Roster& roster, Sight& sight) {
   const Inventory& inventory = sight.inventory;
+  const bool irreplaceable = sight.holding.kind != Holding::kEpoch;  // A source may have changed.
   sight.counts = {.wanted = inventory.copies,
                   .owed = roster.CopiesOwed(inventory.copies),
-                  .possible = roster.CopiesPossible(inventory.copies)};
+                  .possible = roster.CopiesPossible(inventory.copies),
+                  .irreplaceable = irreplaceable};
   // A document is saved anew with each change.
   const uint32_t of_new = roster.CopiesWritable(inventory.document_copies);
   const uint32_t possible = roster.CopiesPossible(inventory.document_copies);
   sight.documents_need_leavers = of_new > possible;
   sight.document_counts = {.wanted = inventory.document_copies,
                            .owed = roster.CopiesOwed(inventory.document_copies),
-                           .possible = std::min(of_new, possible)};
+                           .possible = std::min(of_new, possible),
+                           .irreplaceable = irreplaceable};
   sight.machines = roster.MachinesWritable();
   sight.racks = RoomInRacks(roster);
   sight.machine_names = roster.MachineNames();
@@ -52,8 +56,10 @@ Task<Stock> Stock::Take(Fleet fleet) {
 Task<> Stock::Ask(Fleet fleet, const Member& worker) {
   for (pb::TakeStock request;;) {
     pb::StockPage page;
-    const Result<> answer = co_await Try(Race(
-        fleet.host, AskForPage(fleet.rpc, worker, request, page), ThrowOnceMissed(fleet, worker)));
+    Task<> gone =
+        Race(fleet.host, ThrowOnceMissed(fleet, worker), ThrowOnceProbablyGone(fleet, worker));
+    const Result<> answer = co_await Try(
+        Race(fleet.host, AskForPage(fleet.rpc, worker, request, page), std::move(gone)));
     if (!answer.ok()) {
       fleet.roster.Doubt(worker.id());
       co_return unanswered_.push_back(worker.id());

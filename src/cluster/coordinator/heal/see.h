@@ -24,7 +24,7 @@ class Stock {
     std::vector<WorkerId> workers;
   };
 
-  // Of the live workers that answer.
+  // Of the live workers that answer. One that IsProbablyGone is not waited for.
   static Task<Stock> Take(Fleet fleet);
 
   [[nodiscard]] const Owner& Of(OwnerId owner) const;

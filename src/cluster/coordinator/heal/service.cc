@@ -6,11 +6,13 @@
 #include <map>
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <ranges>
 #include <set>
 #include <utility>
 #include <vector>
 
 #include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/heal/dependence.h"
 #include "cluster/coordinator/heal/drain.h"
 #include "cluster/coordinator/heal/healer.h"
 #include "cluster/coordinator/heal/newer_data.h"
@@ -20,6 +22,7 @@
 #include "cluster/coordinator/jobs/admission.h"
 #include "cluster/coordinator/membership/absence_timing.h"
 #include "cluster/coordinator/replicas/claim.h"
+#include "cluster/coordinator/replicas/overdue.h"
 #include "cluster/coordinator/replicas/room_for_copies.h"
 #include "cluster/protocol/ids.h"
 #include "runtime/base/bytes.h"
@@ -43,8 +46,30 @@ constexpr Duration kQuietAfter = 30s;
 constexpr Duration kRegroupingPause = 5min;  // Between its passes, while large jobs keep running.
 constexpr size_t kTroubledShownMax = 1000;
 
+// All that decides how a worker's copies count.
+struct Standing {
+  bool live = false;
+  bool failed_its_test = false;
+  Duty duty = Duty::kServes;
+  uint64_t incarnation = 0;
+  uint64_t blobs_damaged = 0;
+  int64_t graces_over = 0;
+
+  bool operator==(const Standing&) const = default;
+};
+
 // A copy may have been lost, or there may be a new place for one, whenever this changes.
-using FleetState = std::array<uint64_t, 3>;
+struct FleetState {
+  uint64_t generation = 0;
+  std::map<WorkerId, Standing> workers;
+  Standing unheard;  // Of all other workers.
+
+  [[nodiscard]] const Standing& Of(WorkerId worker) const {
+    const auto found = workers.find(worker);
+    return found == workers.end() ? unheard : found->second;
+  }
+  bool operator==(const FleetState&) const = default;
+};
 
 // The team of each job, by its id and how often it has given way.
 using Running = std::map<std::pair<JobId, uint32_t>, std::string>;
@@ -60,7 +85,7 @@ class Rounds {
         board_(&board),
         healer_{.coordinator = coordinator, .rebuilder = rebuilder},
         agenda_(&healer_.agenda),
-        drains_(coordinator, newer_data_, [this] { return CheckAll(); }),
+        drains_(coordinator, newer_data_, std::bind_front(&Rounds::CheckDataOf, this)),
         reports_(*host_, *meta_) {}
 
   // Returns once a coordinator that hears more workers wants to take over.
@@ -69,10 +94,11 @@ class Rounds {
     damaged_ = co_await ReadDamaged(*meta_);
     co_await TakeStock();
     co_await ListHoldings();
-    agenda_->Reconsider(AnyDrains());
+    agenda_->Reconsider([](Holding, const Finding&) { return size_t{1}; });
     TaskGroup tasks(*host_);
     tasks.Spawn(Repeat(kBoardPeriod / 2, [this] { return FollowJobs(); }));
     tasks.Spawn(Repeat(kTick, [this] { return FollowCatalog(); }));
+    tasks.Spawn(Repeat(kTick / 2, [this] { return FollowHolders(); }));
     tasks.Spawn(Repeat(kTick, [this] { return FollowFleet(); }));
     tasks.Spawn(Repeat(kTick, [this] { return FollowSituation(); }));
     tasks.Spawn(Repeat(kTick, [this] { return drains_.Update(); }));
@@ -160,6 +186,7 @@ class Rounds {
 
   Task<> ListHoldings() {
     const Semaphore::Permit turn = co_await listing_.Acquire();
+    const Instant began = host_->Now();
     std::set<Holding> gone;
     for (const auto& [holding, finding] : agenda_->all()) gone.insert(gone.end(), holding);
     const auto note = [&](Holding holding, Listed listed) {
@@ -186,6 +213,7 @@ class Rounds {
       if (NoteJob(job)) gone.erase({Holding::kEpoch, OwnerId(job->id())});
     }
     for (const Holding holding : gone) agenda_->Drop(holding);
+    listed_at_ = began;
   }
 
   // The revision at which one of the upload's parts last arrived or changed.
@@ -203,18 +231,43 @@ class Rounds {
       const Duration silence = roster_->Silence(worker);
       return std::ranges::count_if(graces, [&](Duration grace) { return silence > grace; });
     };
-    uint64_t damaged = 0;
-    uint64_t graces = graces_over(WorkerId());  // Of the workers that have not been heard of.
+    FleetState state{.generation = roster_->generation(),
+                     .unheard = {.graces_over = graces_over(WorkerId())}};
     for (const auto& [id, member] : roster_->members()) {
-      damaged += member.heartbeat.blobs_damaged();
-      graces += id * graces_over(id);
+      state.workers[id] = {.live = member.live && !IsProbablyGone(*roster_, member),
+                           .failed_its_test = member.FailedItsTest(),
+                           .duty = member.duty,
+                           .incarnation = member.heartbeat.incarnation(),
+                           .blobs_damaged = member.heartbeat.blobs_damaged(),
+                           .graces_over = graces_over(id)};
     }
-    return {roster_->generation(), damaged, graces};
+    return state;
   }
 
-  [[nodiscard]] bool AnyDrains() const {
-    return std::ranges::any_of(roster_->members(), [](const auto& entry) {
-      return entry.second.live && entry.second.drains();
+  // The holdings of the workers that have changed get their looks at once, since a stock may wait
+  // for a slow worker. The copying of all others goes on.
+  Task<> FollowHolders() {
+    const FleetState before = std::exchange(holders_state_, StateOfFleet());
+    if (before == holders_state_) co_return;
+    agenda_->Reconsider([&](Holding holding, const Finding& finding) {
+      std::set<WorkerId> changed;
+      const auto note = [&](WorkerId worker) {
+        if (before.Of(worker) != holders_state_.Of(worker)) changed.insert(worker);
+      };
+      std::ranges::for_each(std::views::keys(finding.stored_bytes), note);
+      std::ranges::for_each(healer_.stock.Of(holding.owner).workers, note);
+      return changed.size();
+    });
+  }
+
+  // A worker may have got its first copies of a holding just before its drain began.
+  void NoteNewDrainingHolders(const Stock& before) {
+    agenda_->Reconsider([&](Holding holding, const Finding& /*finding*/) -> size_t {
+      const auto is_new = [&](WorkerId worker) {
+        return roster_->Drains(worker) &&
+               std::ranges::count(before.Of(holding.owner).workers, worker) == 0;
+      };
+      return std::ranges::count_if(healer_.stock.Of(holding.owner).workers, is_new);
     });
   }
 
@@ -229,13 +282,17 @@ class Rounds {
 
   Task<> TakeStock() {
     const Semaphore::Permit turn = co_await stocktaking_.Acquire();
-    const FleetState state = StateOfFleet();
-    healer_.stock = co_await Stock::Take(coordinator_->fleet);
+    co_await FollowHolders();
+    FleetState state = holders_state_;
+    Stock stock = co_await Stock::Take(coordinator_->fleet);
+    const Stock stock_before = std::exchange(healer_.stock, std::move(stock));
+    healer_.copier.ForgetCopiesMadeBefore(stock_before.begun());
     agenda_->Compare(healer_.stock);
-    const bool changed = std::exchange(state_, state) != state;
+    const bool changed = state != state_;
+    state_ = std::move(state);
     if (changed) {
       ++healer_.fleet_changes;
-      agenda_->Reconsider(AnyDrains());
+      NoteNewDrainingHolders(stock_before);
     }
     const uint32_t possible = roster_->CopiesWritable(coordinator_->options.DocumentCopies());
     const RoomByRack room = RoomInRacks(*roster_);
@@ -254,22 +311,24 @@ class Rounds {
 
   // Returns once the findings cover all that has happened before the call. A look that is under
   // way may have seen copies that are gone now, which no fingerprint shows yet.
-  Task<> Refresh() {
+  Task<> Refresh(std::optional<HealerTerm> term) {
     for (const auto& [holding, finding] : agenda_->all()) {
       if (finding.is_busy()) agenda_->AskForLook(holding);
     }
     co_await TakeStock();
     co_await ListHoldings();
+    term_ = term;
     co_await agenda_->CatchUp();
   }
 
   Task<> FollowSituation() {
-    const std::optional<Situation> situation = co_await ReadSituation(*meta_, *roster_);
+    const std::optional<HealerTerm> term = co_await ReadHealerTerm(*meta_);
+    const std::optional<Situation> situation = SituationOf(term, *roster_);
     const uint32_t owed = roster_->CopiesOwed(coordinator_->options.DocumentCopies());
     checked_for_ = std::min(checked_for_, owed);
     if (!situation || (situation == checked_in_ && owed == checked_for_)) co_return;
     checked_in_.reset();
-    co_await Refresh();
+    co_await Refresh(term);
     (void)co_await Try(newer_data_.Follow());  // etcd may be full.
     checked_in_ = situation;
     checked_for_ = owed;
@@ -282,29 +341,22 @@ class Rounds {
     co_await host_->Sleep(kStockPause + (kStockPauseForEachOwner * healer_.stock.owners().size()));
   }
 
-  // What is missing may be on any worker that does not answer. And of an owner whose list cannot
-  // be read or changed, any blob may be needed.
-  Task<Dependence> CheckAll() {
+  // What is missing may be on any worker that does not answer.
+  Task<Dependence> CheckDataOf(std::set<WorkerId> draining) {
     const bool any_orphans = co_await unlisted_.AnyOrphans();
-    co_await Refresh();
-    Shortfall left;
-    std::set<WorkerId>& needed = left.needed.workers;
-    needed = co_await unlisted_.Run();
-    for (const auto& [holding, finding] : agenda_->all()) {
-      left.Add(finding.left);
-      if (!finding.failing) continue;
-      left.needed.on_all_silent = true;
-      const std::vector<WorkerId>& holders = healer_.stock.Of(holding.owner).workers;
-      needed.insert(holders.begin(), holders.end());
-    }
-    left.needed.on_all_silent |= any_orphans;
-    for (const WorkerId id : healer_.stock.unanswered()) {
+    co_await TakeStock();
+    co_await ListHoldings();
+    const std::vector<WorkerId> unanswered = healer_.stock.unanswered();
+    Dependence needed = co_await DependenceOn(healer_, std::move(draining));
+    needed.workers.merge(co_await unlisted_.Run());
+    needed.on_all_silent |= any_orphans;
+    for (const WorkerId id : unanswered) {
       // One that is leaving may have blocks of a load, which a notice does not wait for.
       const Member& worker = *roster_->Find(id);
-      if (left.needed.on_all_silent || (worker.duty == Duty::kLeaves && !worker.disk_fails()))
-        needed.insert(id);
+      if (needed.on_all_silent || (worker.duty == Duty::kLeaves && !worker.disk_fails()))
+        needed.workers.insert(id);
     }
-    co_return left.needed;
+    co_return needed;
   }
 
   // They wait for the datasets' copies, which alone cannot be made again. None begins that cannot
@@ -348,11 +400,13 @@ class Rounds {
 
   Task<> Review() {
     const Instant now = host_->Now();
-    HealingReport report{.situation = checked_in_,
+    HealingReport report{.term = term_,
+                         .situation = checked_in_,
                          .copies = checked_for_,
                          .to_check = agenda_->looks_due() + healer_.rereading.size(),
                          .bytes_copied = healer_.copier.bytes_copied(),
-                         .drains = drains_.states()};
+                         .drains = drains_.states(),
+                         .dispensable = DispensableWorkers(healer_, listed_at_)};
     for (auto& [holding, finding] : agenda_->all()) {
       if (finding.look.IsDue(now)) agenda_->AskForLook(holding);
       if (finding.reread.IsDue(now)) {
@@ -402,17 +456,19 @@ class Rounds {
   uint64_t evened_in_ = 0;
   Instant evened_at_;
   Instant quiet_from_ = host_->Now() + kQuietAfter;
-  FleetState state_{};
+  Instant listed_at_ = Instant::min();
+  FleetState state_;                // At the last stock.
+  FleetState holders_state_;        // That the agenda has been told of.
+  std::optional<HealerTerm> term_;  // In which the holdings have been listed.
   std::optional<Situation> checked_in_;
   uint32_t checked_for_ = 0;  // Copies that datasets are owed.
   TaskGroup rebuilds_{*host_};
 };
 
 Task<HttpResponse> GetReport(CoordinatorContext& coordinator, const ApiCall& /*call*/) {
-  nlohmann::json report = co_await ReadReport(coordinator.catalog.meta, coordinator.fleet.roster,
-                                              coordinator.options.DocumentCopies());
-  report.erase(kBytesOutOfReach);
-  co_return JsonResponse(report);
+  const HealingStatus status = co_await ReadReport(
+      coordinator.catalog.meta, coordinator.fleet.roster, coordinator.options.DocumentCopies());
+  co_return JsonResponse(ToJson(status));
 }
 
 }  // namespace

@@ -9,7 +9,7 @@
 
 #include "cluster/coordinator/heal/newer_data.h"
 #include "cluster/coordinator/membership/absence_timing.h"
-#include "cluster/coordinator/replicas/held_blobs.h"
+#include "cluster/coordinator/replicas/overdue.h"
 #include "cluster/protocol/load_blocks.h"
 #include "cluster/store/remote_blobs.h"
 #include "cluster/store/segment.h"
@@ -73,7 +73,7 @@ class Pass {
     request.set_owner(charge_->owner);
     request.set_as_marks(!drains);
     auto held = co_await Try(
-        ListBlobsOn(fleet_, worker, request, kSurveyStepPatience + fleet_.roster.slack()));
+        ListBlobsUnlessGone(fleet_, worker, request, kSurveyStepPatience + fleet_.roster.slack()));
     if (!held.ok()) {
       if (drains) charge_->needed.insert(id);
       co_return;

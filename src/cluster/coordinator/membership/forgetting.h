@@ -18,7 +18,7 @@ struct Absentee {
   uint32_t machines_writable = 0;
 };
 
-// The caller must also know that nothing is missing, since that could be on any silent worker.
+// The caller must also know that no data needs the worker. See HealingReport::dispensable.
 bool MayForget(const Absentee& absentee, Duration forget_after, uint32_t copies);
 
 }  // namespace eshuf

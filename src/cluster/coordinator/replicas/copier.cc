@@ -1,10 +1,15 @@
 #include "cluster/coordinator/replicas/copier.h"
 
 #include <algorithm>
+#include <deque>
+#include <numeric>
 #include <string_view>
 #include <utility>
 
+#include "cluster/coordinator/replicas/held_blobs.h"
+#include "cluster/coordinator/replicas/overdue.h"
 #include "cluster/protocol/blobs.pb.h"
+#include "cluster/store/remote_blobs.h"
 #include "runtime/base/stride.h"
 #include "runtime/base/task_group.h"
 
@@ -29,16 +34,13 @@ constexpr uint64_t kUrgentCopiesForEachLink = 16;
 constexpr uint64_t kMemoryForEachCopy = 16'000'000;
 
 // A copy dawdles once it has taken that long, and also so many times as long as the others did.
-Duration AmpleTimeFor(Cargo cargo) { return 500ms + (1s * cargo.bytes / kMiB); }
+Duration AmpleTimeFor(uint64_t bytes) { return 500ms + (1s * bytes / kMiB); }
 constexpr double kDawdlingFactor = 8;
 
 // A notice may last only seconds, so the healer's copies are given less.
 constexpr Duration kOutrunAfter = 1s;
 constexpr double kOutrunFactor = 4;
 constexpr Duration kSlowReceiverRest = 20s;
-
-constexpr Duration kDrainIsNew = 1min;
-constexpr Duration kDrainWaits = 3s;  // For the copies of an outdated plan.
 
 // Both ends of a copy may stall. Only a job waits for that.
 Duration TimeForStalls(Fleet fleet) { return fleet.is_for_job ? 2 * fleet.slack() : 0s; }
@@ -51,24 +53,24 @@ size_t SendsAtOnce(const Member& worker, Urgency urgency) {
   return std::max<size_t>(2, for_link / std::max(worker.heartbeat.link_users(), 1U));
 }
 
-Task<> Order(RpcClient& rpc, pb::Peer worker, const pb::CopyBlob& request, Duration patience) {
+Task<> Ask(RpcClient& rpc, pb::Peer worker, const pb::CopyBlob& request, Duration patience) {
   co_await rpc.Ask(std::move(worker), request, patience);
+}
+
+std::pair<uint64_t, uint64_t> KeyOf(Cargo cargo) {
+  uint64_t marks = 0;
+  for (const pb::Blob& blob : cargo.blobs) marks += MarkOf(blob);
+  return {cargo.blobs.front().owner(), marks};
 }
 
 }  // namespace
 
-bool HoldsUpADrain(const Roster& roster, Instant since, Instant now) {
-  return roster.last_drain_began() > since - kDrainIsNew && now > since + kDrainWaits;
-}
-
-Task<> CopyBatch::Watch(const Roster& roster) {
+Task<> CopyBatch::Watch() {
   do {
     co_await host_->Sleep(kWatchPause);
     called_off_ |= is_outdated_();
   } while (!called_off_);
-  const Instant since = host_->Now();
-  while (under_way_ > 0 && !HoldsUpADrain(roster, since, host_->Now()))
-    co_await host_->Sleep(kWatchPause);
+  while (under_way_ > 0) co_await host_->Sleep(kWatchPause);
 }
 
 class Copier::Passage {
@@ -85,19 +87,43 @@ class Copier::Passage {
   // would say so only after all others had been tried.
   Task<> Enter(Urgency urgency, bool is_retry = false) {
     TurnLine::Place place(gate_->line, (2 * static_cast<uint64_t>(urgency)) + (is_retry ? 0 : 1));
-    while (gate_->running >= gate_->limit || !place.first()) co_await place.Wait();
+    const bool is_last_copy = urgency <= Urgency::kLeavingSegment;
+    std::multiset<Urgency>& last_copies = gate_->last_copies;
+    const auto has_room = [&] {
+      if (!is_last_copy) return last_copies.empty() && gate_->running < gate_->limit;
+      return std::cmp_less(std::distance(last_copies.begin(), last_copies.upper_bound(urgency)),
+                           gate_->limit);
+    };
+    while (!has_room() || !place.first()) co_await place.Wait();
     ++gate_->running;
+    if (is_last_copy) last_copy_ = last_copies.insert(urgency);
     entered_ = true;
   }
 
   void Leave() {
     if (std::exchange(entered_, false)) --gate_->running;
+    if (const auto place = std::exchange(last_copy_, std::nullopt))
+      gate_->last_copies.erase(*place);
     gate_->line.WakeFirst();
   }
 
  private:
   Gate* gate_;
   bool entered_ = false;
+  std::optional<std::multiset<Urgency>::iterator> last_copy_;
+};
+
+// One copy from a source to a destination, with its places at the gates.
+struct Copier::Order {
+  uint64_t bytes = 0;
+  Urgency urgency = Urgency::kDataset;
+  int patience = 0;  // See Transfer.
+  std::shared_ptr<CopyBatch::Speeds> speeds;
+  pb::CopyBlob request;
+  const Member* destination = nullptr;
+  std::deque<Passage> passages;
+
+  [[nodiscard]] WorkerId source() const { return WorkerId(request.sources(0).id()); }
 };
 
 // Millions of steps may end without waiting, as when no disk has room, and thousands of copies go
@@ -113,12 +139,28 @@ Task<> Copier::Paced(Task<> step) {
 }
 
 Task<> Copier::Run(CopyBatch& batch, size_t count, std::function<Task<>(size_t)> step) {
+  return Run(batch, std::vector{count},
+             [step = std::move(step)](size_t /*list*/, size_t index) { return step(index); });
+}
+
+Task<> Copier::Run(CopyBatch& batch, std::vector<size_t> counts,
+                   std::function<Task<>(size_t, size_t)> step) {
   const size_t width =
       std::min(2 * kUrgentCopiesForEachLink * (fleet_.roster.members().size() + 1), kWidthMax);
-  const size_t stride = SpreadingStride(count);
-  const auto spread = [&](size_t turn) { return Paced(step(turn * stride % count)); };
-  co_await Race(fleet_.host, ForEach(fleet_.host, count, width, spread),
-                batch.Watch(fleet_.roster));
+  std::vector<size_t> strides(counts.size());
+  std::ranges::transform(counts, strides.begin(), SpreadingStride);
+  const auto spread = [&](size_t turn) {
+    size_t list = 0;
+    while (turn >= counts[list]) turn -= counts[list++];
+    return Paced(step(list, turn * strides[list] % counts[list]));
+  };
+  const size_t all = std::reduce(counts.begin(), counts.end());
+  co_await Race(fleet_.host, ForEach(fleet_.host, all, width, spread), batch.Watch());
+}
+
+void Copier::ForgetCopiesMadeBefore(Instant time) {
+  std::erase_if(ongoing_,
+                [time](const auto& one) { return one.second->ended_at.value_or(time) < time; });
 }
 
 void Copier::SetLargeJobsRunning(bool running) {
@@ -126,8 +168,10 @@ void Copier::SetLargeJobsRunning(bool running) {
   if (std::exchange(trickles_in_, now) == now) return;
   std::set<std::string_view> hosts;
   for (const Member* worker : fleet_.roster.Usable()) hosts.insert(worker->host());
-  beside_jobs_.limit = running ? 2 + (hosts.size() / kHostsForEachTrickle) : SIZE_MAX;
-  beside_jobs_.line.WakeFirst();
+  for (Gate* const gate : {&repairs_beside_jobs_, &spares_beside_jobs_}) {
+    gate->limit = running ? 2 + (hosts.size() / kHostsForEachTrickle) : SIZE_MAX;
+    gate->line.WakeFirst();
+  }
 }
 
 bool Copier::HasRoom(const Member& worker, Cargo cargo, Urgency urgency) const {
@@ -161,10 +205,15 @@ const Member* Copier::ChooseDestination(Cargo cargo, std::span<const WorkerId> a
            receiving_[worker].bytes_given >
                share + (share / 4) + (kCopiesForEachLink * cargo.bytes);
   };
+  // Nor does a last copy stand in line for a machine of its set while other links are free.
+  const auto is_busy = [&](const Member& worker) {
+    return urgency != Urgency::kCommit && urgency <= Urgency::kLastCopy &&
+           receiving_[worker.id()].load >= SendsAtOnce(worker, urgency);
+  };
   const auto bid = [&](const Member& worker) -> std::optional<Bid> {
     if (tried.contains(worker.id()) || !HasRoom(worker, cargo, urgency)) return std::nullopt;
     return Bid{.is_late = worker.late != Late::kNothing || !worker.live ||
-                          has_enough(worker.id()) ||
+                          has_enough(worker.id()) || is_busy(worker) ||
                           fleet_.host.Now() < receiving_[worker.id()].slow_until,
                .load = static_cast<int64_t>(receiving_[worker.id()].load),
                .turn = static_cast<uint64_t>(10 * roster.disks().Fullness(worker.id()))};
@@ -178,13 +227,14 @@ const Member* Copier::ChooseDestination(Cargo cargo, std::span<const WorkerId> a
 }
 
 // While others are under way and none has ended, the links may be slow for all.
-Task<> Copier::ThrowIfItDawdles(Cargo cargo, WorkerId destination, int patience) {
-  if (patience == 0) co_await Forever();
+Task<> Copier::ThrowIfItDawdles(const Order& order) {
+  if (order.patience == 0) co_await Forever();
   const auto is_another = [&](const auto& in) {
-    return in.first != destination && in.second.running > 0;
+    return in.first != order.destination->id() && in.second.running > 0;
   };
   for (int times = 1;; ++times) {
-    co_await fleet_.host.Sleep((patience * AmpleTimeFor(cargo)) + TimeForStalls(fleet_));
+    co_await fleet_.host.Sleep((order.patience * AmpleTimeFor(order.bytes)) +
+                               TimeForStalls(fleet_));
     if (time_allowed_ == 0s ? std::ranges::none_of(receiving_, is_another)
                             : times * time_allowed_ > kDawdlingFactor * time_taken_) {
       throw Error(ErrorKind::kUnavailable, "a copy takes too long");
@@ -194,20 +244,29 @@ Task<> Copier::ThrowIfItDawdles(Cargo cargo, WorkerId destination, int patience)
 
 // Another receiver is no help if the source is slow. So a copy is compared with those from the same
 // source, and only a first try with all if there are none.
-Task<> Copier::ThrowIfOutrun(Cargo cargo, WorkerId source, WorkerId destination, int patience,
-                             CopyBatch& batch) {
+Task<> Copier::ThrowIfOutrun(const Order& order) {
   Host& host = fleet_.host;
   const Instant began = host.Now();
   const auto is_outrun = [&] {
-    CopyBatch::Times others = batch.times_by_source_[source];
-    if (others.allowed == 0s && patience == 1) others = batch.times_;
+    CopyBatch::Times others = order.speeds->by_source[order.source()];
+    if (others.allowed == 0s && order.patience == 1) others = order.speeds->all;
     return Seconds(host.Now() - began) * Seconds(others.allowed) >
-           patience * kOutrunFactor * Seconds(AmpleTimeFor(cargo)) * Seconds(others.taken);
+           order.patience * kOutrunFactor * Seconds(AmpleTimeFor(order.bytes)) *
+               Seconds(others.taken);
   };
-  co_await host.Sleep(patience * kOutrunAfter);
+  co_await host.Sleep(order.patience * kOutrunAfter);
   while (!is_outrun()) co_await host.Sleep(kWatchPause);
-  receiving_[destination].slow_until = host.Now() + kSlowReceiverRest;
+  receiving_[order.destination->id()].slow_until = host.Now() + kSlowReceiverRest;
   throw Error(ErrorKind::kUnavailable, "a copy takes too long");
+}
+
+// A machine that vanishes closes no connection.
+Task<> Copier::ThrowIfItStalls(const Order& order) {
+  if (order.urgency == Urgency::kCommit) return ThrowIfItDawdles(order);
+  Task<> missed = Race(fleet_.host, ThrowOnceMissed(fleet_, *fleet_.roster.Find(order.source())),
+                       ThrowOnceMissed(fleet_, *order.destination));
+  if (order.patience == 0) return missed;
+  return Race(fleet_.host, ThrowIfOutrun(order), std::move(missed));
 }
 
 Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency urgency,
@@ -220,24 +279,32 @@ Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency 
   std::erase_if(sources, is_away);
   if (sources.empty()) co_return false;
   std::ranges::sort(sources, {}, [&](WorkerId source) {
-    return std::pair(!roster.IsLive(source), sending_[source].load);
+    return std::pair(!roster.IsLive(source) || IsProbablyGone(roster, *roster.Find(source)),
+                     sending_[source].load);
   });
   sending_[sources.front()].limit = SendsAtOnce(*roster.Find(sources.front()), urgency);
-  Passage out(sending_[sources.front()]);
+  auto order = std::make_unique<Order>();
+  order->bytes = cargo.bytes;
+  order->urgency = urgency;
+  order->patience = patience;
+  if (batch != nullptr) order->speeds = batch->speeds_;
+  Passage& out = order->passages.emplace_back(sending_[sources.front()]);
   co_await out.Enter(urgency, is_retry);
-  Passage trickle(beside_jobs_);
+  const bool is_spare = urgency == Urgency::kSmallEpoch || urgency == Urgency::kLargeEpoch;
+  Passage& trickle =
+      order->passages.emplace_back(is_spare ? spares_beside_jobs_ : repairs_beside_jobs_);
   if (urgency >= Urgency::kDataset) {
     // While it waits for the trickle, it must not keep a last copy from its source.
-    const bool trickles = beside_jobs_.limit != SIZE_MAX;
+    const bool trickles = trickles_in_.has_value();
     if (trickles) out.Leave();
-    co_await trickle.Enter(urgency);
+    co_await trickle.Enter(is_spare ? Urgency::kLargeEpoch : urgency);
     if (trickles) {
       co_await Pace();
       co_await out.Enter(urgency);
     }
   }
 
-  pb::CopyBlob request;
+  pb::CopyBlob& request = order->request;
   request.set_slack_ms(TimeForStalls(fleet_) / 2ms);
   *request.mutable_blob() = cargo.blobs.front();
   request.mutable_more()->Add(cargo.blobs.begin() + 1, cargo.blobs.end());
@@ -250,43 +317,80 @@ Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency 
   receiving_[destination->id()].bytes_given += cargo.bytes;
   // Twice as many, so that a source is seldom idle for want of a destination.
   receiving_[destination->id()].limit = 2 * SendsAtOnce(*destination, urgency);
-  Passage in(receiving_[destination->id()]);
+  Passage& in = order->passages.emplace_back(receiving_[destination->id()]);
   const Instant slow_until = receiving_[destination->id()].slow_until;
   co_await in.Enter(urgency);
   if (patience > 0 && receiving_[destination->id()].slow_until != slow_until) co_return false;
   if (!fleet_.IsAtHand(*destination) || !HasRoom(*destination, cargo, urgency)) co_return false;
   if (batch != nullptr && batch->called_off()) co_return false;
 
-  Task<> watch = patience == 0 || urgency == Urgency::kCommit
-                     ? ThrowIfItDawdles(cargo, destination->id(), patience)
-                     : ThrowIfOutrun(cargo, sources.front(), destination->id(), patience, *batch);
-  co_return co_await Carry(cargo, request, *destination, std::move(watch), batch);
+  order->destination = destination;
+  roster.disks().Charge(destination->id(), cargo.bytes);
+  if (batch == nullptr) co_return co_await Carry(std::move(order));
+  if (batch->rest_ == CopyBatch::Rest::kAwaited) {
+    ++batch->under_way_;
+    const bool made = co_await Carry(std::move(order));
+    --batch->under_way_;
+    co_return made;
+  }
+  const auto copy = ongoing_[KeyOf(cargo)] = std::make_shared<Ongoing>();
+  copy->destination = destination;
+  copy->incarnation = destination->heartbeat.incarnation();
+  copy->may_dawdle = patience == 0;
+  const Priority priority =
+      urgency <= Urgency::kLastCopy ? Priority::kInteractive : fleet_.host.priority();
+  carriers_.Spawn(AtPriority(fleet_.host, priority, CarryOn(std::move(order), copy)));
+  co_return co_await Await(KeyOf(cargo));
 }
 
-Task<bool> Copier::Carry(Cargo cargo, const pb::CopyBlob& request, const Member& destination,
-                         Task<> watch, CopyBatch* batch) {
+Task<bool> Copier::Carry(std::unique_ptr<Order> order) {
   Roster& roster = fleet_.roster;
-  roster.disks().Charge(destination.id(), cargo.bytes);
-  if (batch != nullptr) ++batch->under_way_;
+  const Member& destination = *order->destination;
   const Instant began = fleet_.host.Now();
-  const Result<> copied = co_await Try(
-      Race(fleet_.host,
-           Order(fleet_.rpc, destination.peer(), request, kDefaultPatience + TimeForStalls(fleet_)),
-           std::move(watch)));
-  if (batch != nullptr) --batch->under_way_;
+  const Result<> copied = co_await Try(Race(
+      fleet_.host,
+      Ask(fleet_.rpc, destination.peer(), order->request, kDefaultPatience + TimeForStalls(fleet_)),
+      ThrowIfItStalls(*order)));
+  order->passages.clear();
   if (copied.Is(ErrorKind::kExhausted)) roster.disks().NoteFull(destination.id());
   if (copied.Is(ErrorKind::kUnavailable)) roster.Doubt(destination.id());
   if (!copied.ok()) co_return false;
-  bytes_copied_ += cargo.bytes;
+  bytes_copied_ += order->bytes;
   time_taken_ += fleet_.host.Now() - began;
-  time_allowed_ += AmpleTimeFor(cargo);
-  if (batch == nullptr) co_return true;
+  time_allowed_ += AmpleTimeFor(order->bytes);
+  if (!order->speeds) co_return true;
   for (CopyBatch::Times* const times :
-       {&batch->times_, &batch->times_by_source_[WorkerId(request.sources(0).id())]}) {
+       {&order->speeds->all, &order->speeds->by_source[order->source()]}) {
     times->taken += fleet_.host.Now() - began;
-    times->allowed += AmpleTimeFor(cargo);
+    times->allowed += AmpleTimeFor(order->bytes);
   }
   co_return true;
+}
+
+Task<> Copier::CarryOn(std::unique_ptr<Order> order, std::shared_ptr<Ongoing> copy) {
+  copy->made = co_await Carry(std::move(order));
+  copy->ended_at = fleet_.host.Now();
+  copy->ended.NotifyAll();
+}
+
+Task<bool> Copier::Await(CargoKey key) {
+  const std::shared_ptr<Ongoing> copy = ongoing_.at(key);
+  while (!copy->ended_at) co_await copy->ended.Wait();
+  ongoing_.erase(key);
+  co_return copy->made && copy->destination->heartbeat.incarnation() == copy->incarnation;
+}
+
+// Of a copy that an earlier batch has handed on, if that is still of use. Otherwise null.
+const Member* Copier::EarlierDestination(Cargo cargo, std::span<const WorkerId> apart,
+                                         bool hurries) const {
+  const auto found = ongoing_.find(KeyOf(cargo));
+  if (found == ongoing_.end()) return nullptr;
+  const Ongoing& copy = *found->second;
+  const Member& destination = *copy.destination;
+  const bool may_be_late = hurries && copy.may_dawdle && !copy.ended_at;
+  const bool counts = destination.takes_work() && !destination.disk_fails() &&
+                      !HasMachine(LocationsOf(fleet_.roster, apart), LocationOf(destination));
+  return counts && !may_be_late ? &destination : nullptr;
 }
 
 Task<std::optional<WorkerId>> Copier::Copy(Cargo cargo, std::vector<WorkerId> sources,
@@ -304,6 +408,11 @@ Task<std::optional<WorkerId>> Copier::Copy(Cargo cargo, std::vector<WorkerId> so
     const bool hurries =
         urgency == Urgency::kCommit || (urgency <= Urgency::kDataset && batch != nullptr);
     const int patience = hurries && has_rivals ? 1 << tried.size() : 0;
+    if (const Member* const earlier = EarlierDestination(cargo, apart, patience > 0)) {
+      if (co_await Await(KeyOf(cargo))) co_return earlier->id();
+      tried.insert(earlier->id());
+      continue;
+    }
     if (co_await Transfer(cargo, sources, urgency, choose, batch, patience, !tried.empty()))
       co_return destination->id();
     if (destination == nullptr) break;

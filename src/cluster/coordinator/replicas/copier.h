@@ -6,6 +6,8 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <span>
@@ -19,6 +21,7 @@
 #include "cluster/protocol/ids.h"
 #include "runtime/base/signal.h"
 #include "runtime/base/task.h"
+#include "runtime/base/task_group.h"
 
 namespace eshuf {
 
@@ -31,21 +34,24 @@ enum class Urgency : uint8_t {
   kLeavingSegment,  // Only draining workers have it.
   kLeavingCache,    // The same of a block whose source is its durable copy.
   kMakingRoom,      // For a lost segment that fits on no disk. It may use the reserve too.
+  kDrain,           // Any other copy that a drain waits for.
   kDataset,
   kSmallEpoch,
   kLargeEpoch,
   kEvening,
 };
 
-// Whether work whose plan has been outdated since then has kept a new drain waiting for long
-// enough.
-bool HoldsUpADrain(const Roster& roster, Instant since, Instant now);
-
 // Copies that were planned together, and that something more urgent may overtake.
 class CopyBatch {
  public:
-  CopyBatch(Host& host, std::function<bool()> is_outdated)
-      : host_(&host), is_outdated_(std::move(is_outdated)) {}
+  // What becomes of the copies that are under way when the batch is called off.
+  enum class Rest : uint8_t {
+    kAwaited,
+    kHandedOn,  // They go on, and the next batch that wants the same copies takes them over.
+  };
+
+  CopyBatch(Host& host, std::function<bool()> is_outdated, Rest rest = Rest::kAwaited)
+      : host_(&host), is_outdated_(std::move(is_outdated)), rest_(rest) {}
 
   [[nodiscard]] bool called_off() const { return called_off_; }
 
@@ -58,14 +64,19 @@ class CopyBatch {
     Duration allowed{};
   };
 
-  Task<> Watch(const Roster& roster);
+  struct Speeds {
+    Times all;
+    std::unordered_map<WorkerId, Times> by_source;
+  };
+
+  Task<> Watch();
 
   Host* host_;
   std::function<bool()> is_outdated_;
+  Rest rest_;
   bool called_off_ = false;
-  size_t under_way_ = 0;
-  Times times_;
-  std::unordered_map<WorkerId, Times> times_by_source_;
+  size_t under_way_ = 0;  // Of the copies that are awaited.
+  std::shared_ptr<Speeds> speeds_ = std::make_shared<Speeds>();
 };
 
 // Several copies at once fill a link better than one, since each also waits for two disks.
@@ -98,9 +109,16 @@ class Copier {
 
   // Runs the steps that ask for a batch's copies, enough at once to keep all links busy. They are
   // taken from all over their list, since neighbours in a document often have the same holder.
-  // Once the plan is outdated no more begin, and it returns when those under way have ended. A new
-  // drain waits only briefly for them.
+  // Once the plan is outdated no more begin. See CopyBatch::Rest.
   Task<> Run(CopyBatch& batch, size_t count, std::function<Task<>(size_t)> step);
+
+  // The same for several lists of steps. Each list begins as soon as all of the one before has
+  // begun, so that no link waits for that one's slowest copy. `step` gets the list and the index.
+  Task<> Run(CopyBatch& batch, std::vector<size_t> counts,
+             std::function<Task<>(size_t, size_t)> step);
+
+  // Forgets the copies that were handed on, and had been made by then. A survey finds those.
+  void ForgetCopiesMadeBefore(Instant time);
 
   void SetLargeJobsRunning(bool running);
 
@@ -111,16 +129,30 @@ class Copier {
   [[nodiscard]] uint64_t bytes_copied() const { return bytes_copied_; }
 
  private:
-  // Lets a number of transfers run at once, the most urgent first.
+  // Lets a number of transfers run at once, the most urgent first. A last copy waits only for
+  // last copies that are as urgent, and nothing else begins beside it.
   struct Gate {
     size_t limit = SIZE_MAX;
     size_t running = 0;
+    std::multiset<Urgency> last_copies;   // Among those that run.
     size_t load = 0;                      // Running or waiting.
     uint64_t bytes_given = 0;             // To a receiver, so far.
     Instant slow_until = Instant::min();  // Of a receiver that has dawdled.
     TurnLine line;
   };
   class Passage;
+  struct Order;
+
+  // A copy that may outlast the batch which began it.
+  struct Ongoing {
+    const Member* destination = nullptr;
+    uint64_t incarnation = 0;  // Of the destination.
+    bool may_dawdle = false;
+    bool made = false;
+    std::optional<Instant> ended_at;
+    Signal ended;
+  };
+  using CargoKey = std::pair<uint64_t, uint64_t>;
 
   Task<> Pace();
   Task<> Paced(Task<> step);
@@ -134,18 +166,22 @@ class Copier {
   Task<bool> Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency urgency,
                       std::function<const Member*()> choose, CopyBatch* batch, int patience = 0,
                       bool is_retry = false);
-  Task<bool> Carry(Cargo cargo, const pb::CopyBlob& request, const Member& destination,
-                   Task<> watch, CopyBatch* batch);
-  Task<> ThrowIfItDawdles(Cargo cargo, WorkerId destination, int patience);
-  Task<> ThrowIfOutrun(Cargo cargo, WorkerId source, WorkerId destination, int patience,
-                       CopyBatch& batch);
+  Task<bool> Carry(std::unique_ptr<Order> order);
+  Task<> CarryOn(std::unique_ptr<Order> order, std::shared_ptr<Ongoing> copy);
+  Task<bool> Await(CargoKey key);
+  [[nodiscard]] const Member* EarlierDestination(Cargo cargo, std::span<const WorkerId> apart,
+                                                 bool hurries) const;
+  Task<> ThrowIfItStalls(const Order& order);
+  Task<> ThrowIfItDawdles(const Order& order);
+  Task<> ThrowIfOutrun(const Order& order);
 
   Fleet fleet_;
   Takers takers_{fleet_.roster, fleet_.is_for_job};
   Semaphore pacing_{1};
   size_t steps_ = 0;
-  Gate beside_jobs_;
-  std::optional<uint64_t> trickles_in_;         // The generation of the roster.
+  Gate repairs_beside_jobs_;
+  Gate spares_beside_jobs_;              // A gate of their own, so that repairs cannot starve them.
+  std::optional<uint64_t> trickles_in_;  // The generation of the roster.
   std::unordered_map<WorkerId, Gate> sending_;  // By worker. So is the next.
   std::unordered_map<WorkerId, Gate> receiving_;
   uint64_t bytes_lost_ = 0;
@@ -153,6 +189,8 @@ class Copier {
   uint64_t bytes_copied_ = 0;
   Duration time_taken_{};  // By the copies that have been made. So is the next.
   Duration time_allowed_{};
+  std::map<CargoKey, std::shared_ptr<Ongoing>> ongoing_;
+  TaskGroup carriers_{fleet_.host};
 };
 
 }  // namespace eshuf

@@ -21,7 +21,8 @@ std::vector<WorkerId> Copies::Readable() const {
 
 // A copy that is away stands for one that is owed, but takes the place of none that is possible.
 size_t CopyCounts::Missing(const Copies& copies) const {
-  const size_t live_min = copies.other.empty() ? 0 : 1;
+  size_t live_min = copies.other.empty() ? 0 : 1;
+  if (irreplaceable && copies.readable() && copies.away_but_heard == 0) live_min = kLiveCopiesMin;
   const size_t live = std::max(owed - std::min(owed, copies.away.size()), live_min);
   const size_t goal = std::min(live, possible);
   return goal - std::min(goal, copies.good.size());
@@ -45,7 +46,15 @@ Copies CountCopies(std::span<const CopyHolder> holders, CopyCounts counts) {
                     [](const CopyHolder* one) { return std::pair(one->state, one->id); });
   // A drain ends only once all copies are live, so it would wait for the maintenance to end.
   const bool moves = !copies.other.empty() || std::ranges::any_of(holders, &CopyHolder::drains);
+  // A worker that is being drained may have only seconds left.
+  const bool hurries = std::ranges::any_of(
+      holders, [](const CopyHolder& one) { return one.drains && one.state == CopyHolder::kHasIt; });
   const auto is_awaited = [&](const CopyHolder& holder) {
+    if (hurries) return false;
+    if (counts.irreplaceable && counts.losses_pile_up && copies.readable() && !holder.is_heard &&
+        holder.excuse != CopyHolder::kMaintained) {
+      return false;
+    }
     if (holder.state == CopyHolder::kRestarting) return !holder.drains || !copies.readable();
     if (holder.excuse == CopyHolder::kJobsRun) return copies.good.size() >= kLiveCopiesMin;
     if (holder.excuse == CopyHolder::kNone || copies.good.empty() || moves) return false;
@@ -55,6 +64,7 @@ Copies CountCopies(std::span<const CopyHolder> holders, CopyCounts counts) {
   for (const CopyHolder* const holder : absent) {
     const bool is_away = is_awaited(*holder) && machines.insert(holder->machine).second;
     (is_away ? copies.away : copies.gone).push_back(holder->id);
+    if (is_away && holder->is_heard) ++copies.away_but_heard;
   }
   return copies;
 }

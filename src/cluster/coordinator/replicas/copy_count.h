@@ -17,6 +17,7 @@ struct Copies {
   std::vector<WorkerId> other;  // On a draining worker, a failing disk or a machine that has one.
   std::vector<WorkerId> away;   // Listed and silent, and no copy is made in their place as yet.
   std::vector<WorkerId> gone;   // The other listed holders that are silent, or cannot read it.
+  size_t away_but_heard = 0;    // Of `away`.
 
   [[nodiscard]] bool readable() const { return !good.empty() || !other.empty(); }
   [[nodiscard]] std::vector<WorkerId> Readable() const;
@@ -26,6 +27,10 @@ struct CopyCounts {
   size_t wanted = 0;
   size_t owed = 0;      // With the machines that the cluster has.
   size_t possible = 0;  // With those that can take a copy just now.
+
+  // Nothing can make the blob again, so its last copy waits for no silent holder.
+  bool irreplaceable = false;
+  bool losses_pile_up = false;  // See Survey. Then none of an irreplaceable blob's copies waits.
 
   // How many copies must be made now.
   [[nodiscard]] size_t Missing(const Copies& copies) const;
@@ -46,6 +51,7 @@ struct CopyHolder {
   State state = kHasIt;
   Excuse excuse = kNone;
   bool drains = false;
+  bool is_heard = false;  // It is only slow to answer, and more copying would add to the overload.
 };
 
 // `holders` has the listed ones first. Without `counts`, no last copy waits for maintenance.

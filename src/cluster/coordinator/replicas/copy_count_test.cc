@@ -86,5 +86,21 @@ TEST(CountCopies, LeavesEnoughLiveCopiesWhateverBecomesOfUpToFourHolders) {
   }
 }
 
+TEST(CountCopies, AnIrreplaceableBlobsLastCopyWaitsOnlyForHoldersThatAreHeard) {
+  std::array<CopyHolder, 3> holders;
+  for (uint64_t index = 1; index < holders.size(); ++index) {
+    holders[index] = {.id = WorkerId(index), .machine = index, .state = kRestarting};
+  }
+  CopyCounts counts{.wanted = 3, .owed = 3, .possible = 3};
+  const auto missing = [&] { return counts.Missing(CountCopies(holders, counts)); };
+  EXPECT_EQ(missing(), 0);
+  counts.irreplaceable = true;
+  EXPECT_EQ(missing(), 1);
+  counts.losses_pile_up = true;
+  EXPECT_EQ(missing(), 2);
+  holders[1].is_heard = holders[2].is_heard = true;
+  EXPECT_EQ(missing(), 0);
+}
+
 }  // namespace
 }  // namespace eshuf

@@ -10,6 +10,7 @@
 #include "cluster/coordinator/membership/absence_timing.h"
 #include "cluster/coordinator/membership/takers.h"
 #include "cluster/coordinator/replicas/held_blobs.h"
+#include "cluster/coordinator/replicas/overdue.h"
 #include "cluster/coordinator/replicas/room_for_copies.h"
 #include "cluster/store/remote_blobs.h"
 #include "records/order/digest.h"
@@ -31,6 +32,20 @@ size_t AskedAtOnce(size_t blobs, size_t workers) {
 
 // A disk that fails its test may have lost any copy, though no read has met that yet.
 bool IsSound(const Member& member) { return member.live && !member.disk_fails(); }
+
+bool LossesPileUp(const Roster& roster, const auto& listed) {
+  std::set<Duration> silences;
+  const auto note = [&](WorkerId id) {
+    const Member* const member = roster.Find(id);
+    if (member != nullptr && MayAnswer(*member)) return;
+    if (!roster.IsInMaintenance(id)) silences.insert(roster.Silence(id));
+  };
+  std::ranges::for_each(listed, note);
+  for (const auto& [id, member] : roster.members()) {
+    if (!member.gave_notice && HasJustFallenSilent(roster, member)) note(id);
+  }
+  return !silences.empty() && *silences.rbegin() - *silences.begin() > kDeadAfter;
+}
 
 // Returns whether all listed holders that answer have their copies.
 Task<bool> Count(Fleet fleet, const Survey& survey, Redundancy& found) {
@@ -91,7 +106,8 @@ CopyHolder Survey::HolderOf(WorkerId id, bool has_it) const {
   CopyHolder holder{.id = id,
                     .machine = worker.location.machine,
                     .state = has_it ? CopyHolder::kHasIt : CopyHolder::kGone,
-                    .drains = worker.drains};
+                    .drains = worker.drains,
+                    .is_heard = worker.is_heard};
   if (worker.word != Worker::kSilent) return holder;
   if (worker.silence <= grace_) holder.state = CopyHolder::kRestarting;
   if (scope_.beside_jobs && worker.silence <= kHealingGraceBesideJobs)
@@ -195,12 +211,17 @@ Task<Survey> Survey::Take(Fleet fleet, BlobList blobs, SurveyScope scope) {
   workers.insert(survey.scope_.others.begin(), survey.scope_.others.end());
   co_await survey.AskAll(fleet, std::exchange(workers, {}), kSurveyStepPatience);
   for (const auto& [id, member] : fleet.roster.members()) {
-    if (MayAnswer(member) && !survey.workers_.contains(id)) workers.insert(id);
+    if (MayAnswer(member) && (!survey.workers_.contains(id) || survey.overdue_.contains(id))) {
+      workers.insert(id);
+    }
   }
+  survey.scope_.skips_overdue = false;
   if (!workers.empty() && (survey.scope_.everyone || !co_await survey.shown_.HasAll(fleet.host))) {
     co_await survey.AskAll(fleet, std::move(workers), kSurveyStepPatience);
   }
   co_await survey.Finish(fleet.host);
+  survey.scope_.counts.losses_pile_up = survey.scope_.document_counts.losses_pile_up =
+      LossesPileUp(fleet.roster, survey.shown_.listed());
   co_return survey;
 }
 
@@ -252,9 +273,15 @@ Task<> Survey::Ask(Fleet fleet, WorkerId id, Duration patience) {
     request.set_owner(scope_.owner);
     request.set_permit(scope_.permit);
     request.set_as_marks(true);
-    auto held = co_await Try(ListBlobsOn(fleet, *member, request, patience + fleet.slack()));
-    roster.NoteAnswer(id, held.ok());
+    const auto list = scope_.skips_overdue ? ListBlobsUnlessGone : ListBlobsOn;
+    auto held = co_await Try(list(fleet, *member, request, patience + fleet.slack()));
+    if (!held.ok() && scope_.skips_overdue && IsProbablyGone(roster, *member)) {
+      overdue_.insert(id);
+    } else {
+      roster.NoteAnswer(id, held.ok());
+    }
     asked_in_vain_ |= !held.ok();
+    answer.is_heard = MayAnswer(*member) && !IsProbablyGone(roster, *member);
     if (held.ok()) {
       fingerprint_ += FingerprintOf(*member, held.value().name_sum());
       answer.held = std::move(held.value());
@@ -304,6 +331,7 @@ Task<std::vector<uint64_t>> Survey::Note(Host& host, Answer answer) {
     all_answered_ = false;
     worker.silence = std::max<Duration>(answer.silence, 1us);
     worker.is_maintained = answer.is_maintained;
+    worker.is_heard = answer.is_heard;
     co_return {};
   }
   worker.word = Worker::kAnswered;

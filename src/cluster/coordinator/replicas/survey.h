@@ -34,7 +34,8 @@ struct SurveyScope {
   bool beside_jobs = false;      // See kHealingGraceBesideJobs.
   bool awaits_maintenance = true;
   bool draining_count = false;
-  CopyCounts counts;  // See CountCopies. So is the next.
+  bool skips_overdue = false;  // A worker that IsProbablyGone is awaited only for a missing blob.
+  CopyCounts counts;           // See CountCopies. So is the next.
   CopyCounts document_counts;
 };
 
@@ -59,6 +60,7 @@ class Survey {
     Duration silence{};
     bool is_draining = false;
     bool is_maintained = false;
+    bool is_heard = false;     // See CopyHolder.
     bool disk_failed = false;  // Its last test. Its copies are sources, and are to be replaced.
   };
 
@@ -111,6 +113,10 @@ class Survey {
   [[nodiscard]] bool all_answered() const { return all_answered_; }    // And could read all.
   [[nodiscard]] bool asked_in_vain() const { return asked_in_vain_; }  // Of a live worker.
 
+  // Whether one machine has fallen silent after another, which is still listed or went only just
+  // before. Machines that restart together do not count, and nor do those in maintenance.
+  [[nodiscard]] bool losses_pile_up() const { return scope_.counts.losses_pile_up; }
+
   // Of a blob of which no copy was found: whether the worker has said that it has none. One that
   // has met an error, or whose disk fails its test, cannot tell.
   [[nodiscard]] bool Denies(WorkerId id, const pb::Blob& blob) const;
@@ -128,6 +134,7 @@ class Survey {
     bool drains = false;
     bool disk_failed = false;
     bool is_maintained = false;
+    bool is_heard = false;
     uint64_t name_sum = 0;
     std::set<std::string> unreadable;
     bool folder_unreadable = false;
@@ -160,6 +167,7 @@ class Survey {
   bool all_answered_ = true;
   bool asked_in_vain_ = false;
   uint64_t fingerprint_ = 0;
+  std::set<WorkerId> overdue_;  // Skipped so far. See SurveyScope::skips_overdue.
 };
 
 // Of some blobs, the fewest machines that any one is on. A copy that is not listed does not count,

@@ -98,6 +98,24 @@ void Show(BlobStore& blobs, const pb::ListBlobs& request, const std::string& nam
   }
 }
 
+Task<> ReadNext(RemoteBlobStream& stream, std::span<char> into, std::string_view& bytes) {
+  bytes = co_await stream.Next(into);
+}
+
+// A caller sends nothing while it waits.
+Task<> ThrowOnceClosed(Channel& caller) {
+  while (caller.Quiet()) co_await caller.Arrival();
+  throw Error(ErrorKind::kUnavailable, "the copy is no longer wanted");
+}
+
+// A copy whose sources have vanished would otherwise keep its frame from the copies that follow.
+Task<std::string_view> NextWhileWanted(Host& host, RemoteBlobStream& stream, Channel* caller,
+                                       std::span<char> into) {
+  std::string_view bytes;
+  co_await Race(host, ReadNext(stream, into, bytes), ThrowOnceClosed(*caller));
+  co_return bytes;
+}
+
 class BlobService {
  public:
   explicit BlobService(WorkerContext& worker) : worker_(&worker) {}
@@ -117,7 +135,7 @@ class BlobService {
     for (int index = 0; index <= request.more_size(); ++index) {
       const pb::Blob& blob = index == 0 ? request.blob() : request.more(index - 1);
       co_await moved(0);
-      co_await FetchBlob(*worker_, blob, sources, moved, 1ms * request.slack_ms());
+      co_await FetchBlob(*worker_, blob, sources, moved, 1ms * request.slack_ms(), &caller.channel);
       co_await Evict(blob);
     }
     co_await caller.channel.Send(pb::Empty());
@@ -217,7 +235,7 @@ Task<> ReceiveBlob(WorkerContext& worker, const pb::Blob& blob, Channel& channel
 }
 
 Task<> FetchBlob(WorkerContext& worker, const pb::Blob& blob, std::vector<pb::Peer> sources,
-                 Progress moved, Duration slack) {
+                 Progress moved, Duration slack, Channel* caller) {
   if ((co_await Try(worker.host.Offload([&] { worker.blobs.Confirm(blob); }))).ok()) co_return;
   RemoteBlobStream stream(worker.rpc, blob, std::move(sources), 0, blob.size(), kFrameHoldPatience,
                           slack);
@@ -227,6 +245,9 @@ Task<> FetchBlob(WorkerContext& worker, const pb::Blob& blob, std::vector<pb::Pe
   if (is_block) stream.GoInSteps([&worker] { return FetchStepBytes(worker); });
   FrameSource source{.next = std::bind_front(&RemoteBlobStream::Next, &stream),
                      .try_next = std::bind_front(&RemoteBlobStream::TryNext, &stream)};
+  if (caller != nullptr) {
+    source.next = std::bind_front(NextWhileWanted, std::ref(worker.host), std::ref(stream), caller);
+  }
   co_await StoreFrames(worker, blob, std::move(source), std::move(moved));
 }
 

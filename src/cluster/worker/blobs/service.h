@@ -18,8 +18,10 @@ namespace eshuf {
 Task<> ReceiveBlob(WorkerContext& worker, const pb::Blob& blob, Channel& channel);
 
 // Fetches the blob unless a good copy is here. `moved` hears how many bytes have come so far.
+// If `caller` is given, the fetch ends once that channel is closed.
 Task<> FetchBlob(WorkerContext& worker, const pb::Blob& blob, std::vector<pb::Peer> sources,
-                 std::function<Task<>(uint64_t)> moved, Duration slack = {});
+                 std::function<Task<>(uint64_t)> moved, Duration slack = {},
+                 Channel* caller = nullptr);
 
 // The same, with signs of life for a caller that waits.
 Task<> FetchBlob(WorkerContext& worker, const pb::Blob& blob, std::vector<pb::Peer> sources,

@@ -1,0 +1,132 @@
+#include "sim/churn.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <functional>
+#include <map>
+#include <ranges>
+#include <utility>
+#include <vector>
+
+#include "runtime/base/bytes.h"
+#include "sim/beds.h"
+#include "sim/operations.h"
+#include "sim/script.h"
+
+namespace eshuf::sim {
+namespace {
+
+constexpr double kCopies = 3;
+
+double RateOf(Duration gap) { return gap == 0s ? 0 : 1 / Seconds(gap); }
+
+// Each departure takes one machine's copies with it, and all links share the making of new ones.
+ClusterPlan PlanOf(const Churn& churn) {
+  const double bytes_per_machine = kCopies * static_cast<double>(churn.bytes) / churn.machines;
+  const double departures_per_second = RateOf(churn.notice_gap) + RateOf(churn.loss_gap);
+  const double link = churn.capacity * bytes_per_machine * departures_per_second / churn.machines;
+  return {.machines = churn.machines,
+          .worker_memory_bytes = 32'000'000,
+          .hardware = HardwareSpeeds{.link_bytes_per_second = static_cast<uint64_t>(link),
+                                     .disk_bytes_per_second = 100'000'000,
+                                     .core_bytes_per_second = 1'000'000'000,
+                                     .core_bytes_per_message = 100,
+                                     .slice_bytes = 4 * kKiB,
+                                     .cached = true}};
+}
+
+class SpotFleet {
+ public:
+  SpotFleet(const Churn& churn, ChurnOutcome& outcome, Cluster& cluster, ApiClient& api)
+      : churn_(&churn), outcome_(&outcome), cluster_(&cluster), api_(&api) {
+    for (Machine& machine : cluster.machines) {
+      if (machine.present) staying_.push_back(&machine);
+    }
+  }
+
+  Task<> Run() {
+    Host& host = cluster_->client;
+    for (uint64_t index = 0; index < churn_->datasets; ++index) {
+      co_await AddDataset(*api_, std::to_string(index), churn_->bytes / churn_->datasets,
+                          churn_->blocks / churn_->datasets);
+    }
+    const Places blocks = PlacesOf(*cluster_, kBlocks);
+    cluster_->world.verbose = churn_->verbose;
+    TaskGroup jobs(host);
+    if (churn_->beside_jobs) jobs.Spawn(ShuffleForEver());
+    TaskGroup changes(host);
+    changes.Spawn(Every(churn_->notice_gap, [this] { leaving_.Spawn(Leave(Replace())); }));
+    changes.Spawn(Every(churn_->loss_gap, [this] { Destroy(Replace()); }));
+    changes.Spawn(Every(churn_->join_gap, [this] { Join(); }));
+    co_await host.Sleep(churn_->length);
+    const Counts& counts = cluster_->world.outcome().counts;
+    if (counts.contains("worker_forgotten")) outcome_->forgotten = counts.at("worker_forgotten");
+    const Places left = PlacesOf(*cluster_, kBlocks);
+    outcome_->blocks_lost = std::ranges::count_if(
+        std::views::keys(blocks), [&](const std::string& path) { return !left.contains(path); });
+  }
+
+ private:
+  Task<> Every(Duration gap, std::function<void()> change) {
+    while (gap > 0s) {
+      co_await cluster_->client.Sleep(gap);
+      change();
+    }
+  }
+
+  Task<> ShuffleForEver() {
+    for (uint64_t seed = 0;; ++seed) (void)co_await Try(TimeJob(*api_, "0", std::to_string(seed)));
+  }
+
+  void LogCopies() {
+    std::map<size_t, size_t> blocks;
+    for (const auto& [path, machines] : PlacesOf(*cluster_, kBlocks)) ++blocks[machines.size()];
+    cluster_->world.Log("churn", "blocks_by_copies", fmt::format("{}", blocks));
+  }
+
+  void Join() { staying_.push_back(&cluster_->AddMachine()); }
+
+  // Returns the machine that is to go.
+  Machine& Replace() {
+    if (churn_->verbose) LogCopies();
+    std::swap(staying_[cluster_->world.dice().Below(staying_.size())], staying_.back());
+    Machine& machine = *staying_.back();
+    staying_.pop_back();
+    Join();
+    return machine;
+  }
+
+  Task<> Leave(Machine& machine) {
+    Host& host = cluster_->client;
+    const Instant began = host.Now();
+    const Result<> drained =
+        co_await Try(Within(host, churn_->notice, "the drain", GiveNotice(*cluster_, machine)));
+    ++(drained.ok() ? outcome_->drained : outcome_->undrained);
+    outcome_->longest_drain = std::max(outcome_->longest_drain, host.Now() - began);
+    Destroy(machine);
+  }
+
+  const Churn* churn_;
+  ChurnOutcome* outcome_;
+  Cluster* cluster_;
+  ApiClient* api_;
+  std::vector<Machine*> staying_;
+  TaskGroup leaving_{cluster_->client};
+};
+
+Task<> Perform(const Churn& churn, ChurnOutcome& outcome, Cluster& cluster, ApiClient& api) {
+  SpotFleet fleet(churn, outcome, cluster, api);
+  co_await fleet.Run();
+}
+
+}  // namespace
+
+ChurnOutcome PlayChurn(const Churn& churn) {
+  ChurnOutcome outcome;
+  const Script script = std::bind_front(Perform, std::cref(churn), std::ref(outcome));
+  outcome.violation = Play(churn.seed, PlanOf(churn), script).violation;
+  return outcome;
+}
+
+}  // namespace eshuf::sim

@@ -1,0 +1,41 @@
+// Machines keep leaving and joining, on links with a given multiple of the capacity that their
+// copies need.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+
+#include "runtime/io/host.h"
+
+namespace eshuf::sim {
+
+// A gap of 0 means never. A new machine joins for each one that leaves or is lost.
+struct Churn {
+  Duration notice_gap{};
+  Duration loss_gap{};
+  Duration join_gap{};  // Of further machines.
+  Duration notice = 30s;
+  Duration length = 120s;
+  uint32_t machines = 12;
+  uint64_t bytes = 24'000'000;  // Of all datasets together. So is the next.
+  uint64_t blocks = 400;
+  uint64_t datasets = 1;
+  double capacity = 2;
+  bool beside_jobs = false;  // One epoch after another is shuffled.
+  uint64_t seed = 1;
+  bool verbose = false;
+};
+
+struct ChurnOutcome {
+  std::string violation;
+  size_t blocks_lost = 0;
+  size_t drained = 0;
+  size_t undrained = 0;  // Their notice ran out.
+  Duration longest_drain{};
+  size_t forgotten = 0;
+};
+
+ChurnOutcome PlayChurn(const Churn& churn);
+
+}  // namespace eshuf::sim

@@ -1,0 +1,81 @@
+// Machines keep coming and going. `churn_sweep` tries many more rates.
+#include "sim/churn.h"
+
+#include <gtest/gtest.h>
+
+#include <cstdint>
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "runtime/base/bytes.h"
+#include "sim/beds.h"
+#include "sim/departures.h"
+#include "sim/operations.h"
+
+namespace eshuf::sim {
+namespace {
+
+ChurnOutcome ExpectNoLoss(const Churn& churn) {
+  ChurnOutcome outcome = PlayChurn(churn);
+  EXPECT_EQ(outcome.violation, "");
+  EXPECT_EQ(outcome.blocks_lost, 0);
+  return outcome;
+}
+
+// The datasets are more than the healer looks at at once.
+TEST(Churn, NoticesEveryTwoSecondsLoseNoneOfManyDatasets) {
+  const ChurnOutcome outcome = ExpectNoLoss({.notice_gap = 2s,
+                                             .length = 50s,
+                                             .machines = 6,
+                                             .bytes = 10'000'000,
+                                             .blocks = 100,
+                                             .datasets = 100});
+  EXPECT_EQ(outcome.undrained, 0);
+}
+
+TEST(Churn, ALossEveryTenSecondsLosesNothing) { ExpectNoLoss({.loss_gap = 10s}); }
+
+TEST(Churn, NoticesBesideLossesLoseNothing) {
+  ExpectNoLoss({.notice_gap = 5s, .loss_gap = 11s, .length = 90s});
+}
+
+TEST(Churn, DrainsEndAndMachinesAreForgottenWhileOthersJoinAndLeave) {
+  const ChurnOutcome outcome = ExpectNoLoss({.notice_gap = 2s, .join_gap = 3s, .length = 100s});
+  EXPECT_EQ(outcome.undrained, 0);
+  EXPECT_GE(outcome.drained, 40);
+  EXPECT_GE(outcome.forgotten, 10);
+}
+
+Task<> ShuffleForEver(ApiClient& api, std::string run) {
+  for (int epoch = 0;; ++epoch) co_await TimeJob(api, "data", run + std::to_string(epoch));
+}
+
+// The epochs come faster than their spares.
+Task<> DrainBesideLargeJobs(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 24'000'000, 200);
+  TaskGroup runs(cluster.client);
+  for (const char* run : {"a", "b"}) runs.Spawn(ShuffleForEver(api, run));
+  co_await cluster.client.Sleep(40s);
+  Machine& machine = cluster.machines.front();
+  co_await SetDraining(cluster, machine, true);
+  EXPECT_TRUE(co_await AwaitDrained(cluster, cluster.client, machine, 150s));
+  const nlohmann::json report = co_await api.Get("/v1/healing");
+  EXPECT_GT(report.at("copies_missing"), 0);
+  Destroy(cluster, 0);
+  EXPECT_EQ(FewestCopies(cluster), 3);
+}
+
+TEST(Churn, ADrainEndsWhileOtherEpochsLackTheirSpares) {
+  const ClusterPlan plan{.machines = 12,
+                         .worker_memory_bytes = 23'000'000,
+                         .hardware = HardwareSpeeds{.link_bytes_per_second = 200'000,
+                                                    .disk_bytes_per_second = 100'000'000,
+                                                    .core_bytes_per_second = 1'000'000'000,
+                                                    .core_bytes_per_message = 100,
+                                                    .slice_bytes = 4 * kKiB,
+                                                    .cached = true}};
+  EXPECT_EQ(Play(1, plan, DrainBesideLargeJobs).violation, "");
+}
+
+}  // namespace
+}  // namespace eshuf::sim

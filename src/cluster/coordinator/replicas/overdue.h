@@ -1,0 +1,24 @@
+// Stops the healer from waiting for a worker that is probably gone.
+#pragma once
+
+#include "cluster/coordinator/documents/fleet.h"
+#include "cluster/protocol/blobs.pb.h"
+#include "runtime/base/task.h"
+
+namespace eshuf {
+
+// Within kRestartMax, and neither drained nor in maintenance.
+bool HasJustFallenSilent(const Roster& roster, const Member& worker);
+
+// Whether the worker's heartbeat is overdue while it drains, or while others are leaving or have
+// just fallen silent. The next machine may then go before this one has been missed.
+bool IsProbablyGone(const Roster& roster, const Member& worker);
+
+// To race with a question to the worker.
+Task<> ThrowOnceProbablyGone(Fleet fleet, const Member& worker);
+
+// As ListBlobsOn, but also throws kUnavailable once the worker is probably gone.
+Task<pb::HeldBlobs> ListBlobsUnlessGone(Fleet fleet, const Member& worker, pb::ListBlobs request,
+                                        Duration patience);
+
+}  // namespace eshuf
