@@ -1,9 +1,11 @@
 #include "sim/source_files.h"
 
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <cstring>
 #include <fstream>
 
 #include "runtime/base/bytes.h"
@@ -15,6 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kFolderDescriptor = 200;
+constexpr std::string_view kFilePrefix = "/proc/self/fd/200/file-";  // Through that descriptor.
 
 void Write(const std::string& path, std::string_view bytes) {
   std::ofstream(path, std::ios::binary) << bytes;
@@ -31,10 +34,9 @@ SourceFiles::SourceFiles(const Records& records, uint64_t parts, uint64_t files_
   fs::current_path("/");  // A dataset notes its client's folder.
   const uint64_t count = parts * files_in_a_part;
   for (uint64_t index = 0; index < count; ++index) {
-    files_.push_back(
-        {.path = fmt::format("/proc/self/fd/{}/file-{:03}.txt", kFolderDescriptor, index),
-         .bytes = records.Slice(ShareStart(records.size(), index, count),
-                                ShareStart(records.size(), index + 1, count))});
+    files_.push_back({.path = fmt::format("{}{:03}.txt", kFilePrefix, index),
+                      .bytes = records.Slice(ShareStart(records.size(), index, count),
+                                             ShareStart(records.size(), index + 1, count))});
     parts_[index / files_in_a_part].push_back(files_.back().path);
   }
   Mend();
@@ -56,6 +58,16 @@ void SourceFiles::Spoil(Dice& dice) {
 
 void SourceFiles::Mend() {
   for (const File& file : files_) Write(file.path, file.bytes);
+}
+
+// Replaces the C library's realpath, so that these files resolve to themselves. A load stores a
+// hash of each resolved path, and the folder's own name differs from process to process.
+char* RealPath(const char* path, char* resolved) __asm__("realpath");
+char* RealPath(const char* path, char* resolved) {
+  if (resolved == nullptr && std::string_view(path).starts_with(kFilePrefix)) {
+    return access(path, F_OK) == 0 ? strdup(path) : nullptr;
+  }
+  return reinterpret_cast<decltype(&RealPath)>(dlsym(RTLD_NEXT, "realpath"))(path, resolved);
 }
 
 }  // namespace eshuf::sim
