@@ -20,7 +20,7 @@ without a number would be empty after a resume. So it ends with its loop. `take`
 
 **Other loaders.** A plain `DataLoader` that saves nothing has no place to guess, and keeping it was weighed. But without patches and the call stack, an `EpochDataset` cannot tell it from
 Accelerate's second division, Hugging Face's `Trainer`, `from_generator` with several workers or Lightning without the callback, and its workers cannot compare ranks.
-Allowing it only without workers, and while no framework is imported, would have left little and made imports decide. So only an `EpochLoader` reads a dataset.
+Allowing it only without workers, and while no framework is imported, would have left little and made imports decide. So at first only an `EpochLoader` read a dataset. The tester's section below reverses that.
 
 **Lightning** could have been given steps, but then every `training_step` changes. The callback reads Lightning's own iterators instead, which no look can reach. Its checkpoints did not change.
 
@@ -31,6 +31,21 @@ Allowing it only without workers, and while no framework is imported, would have
 
 ## What it costs
 
-A prefetcher in the trainer's own thread behind `follow` still cannot be seen. One in another thread makes the save fail. Fabric's wrapper ends a plain loop at an error that is caught.
+A prefetcher in the trainer's own thread behind `follow` still cannot be seen. One in another thread makes the save fail.
 
 120 states and checkpoints, saved by the packages of 0.1.0 to 0.5.0, resume exactly, with the one number where they lack it.
+
+## What an independent tester (a model) found
+
+| finding | outcome |
+|---|---|
+| A dataset of one's own around `Batches.read()` or an `EpochLoader`, under Hugging Face's `Trainer` on two ranks, lost half of the records. Accelerate reads only rank 0's slices, and shares them out | Refused while Accelerate lists a stream as being read. It never unlists a loop that was left, so only a process's first loops are checked. A spawned loader worker has no such list |
+| A plain loop under Fabric's wrapper ended short at a caught error, which 0.5.0 had patched | The error is no `Exception` there. Refusing the wrapper would break every program that never catches one, and the loader sees the same calls from `Trainer.validate`, which never reads on |
+| With a prefetcher over `steps`, Accelerate was told of the last batch when that was read, so `accumulate` stepped early, by as much as each rank's thread was ahead | `steps` tells Accelerate nothing |
+| Prefetching threads could give the ranks epochs of different lengths, if each rank had opened both | `take` compares each pass. One count for all threads would refuse sound programs by chance, late in a run |
+| A plain `DataLoader` and `set_epoch` were refused in programs that save nothing | They work again, unless Lightning is imported or Accelerate runs, or workers would have to compare ranks. `get_worker_info().dataset` shows whether a wrapper could divide the batches again |
+
+Two mistakes make the calls of a sound program, and stay open: a prefetcher in the same thread behind `follow`, and threads without a bookmark that each read another epoch.
+
+These held: the tutorial, also from a checkpoint of 0.5.0's example, with the same final weights; and 400 random runs under Lightning on one rank, each stopped or failed up to three times,
+over three modes of `CombinedLoader`, looks, accumulation, limits, validation within an epoch and reloads.

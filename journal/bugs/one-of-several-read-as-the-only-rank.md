@@ -4,6 +4,6 @@
 
 **Cause.** JAX sets no variable that the package looked at. The advice was meant for Accelerate's own division.
 
-**Fix.** `Batches` asks an initialized JAX for its number of processes. Only an `EpochLoader` reads a dataset, and it refuses the `set_epoch` that the `Trainer` calls.
+**Fix.** `Batches` asks an initialized JAX for its number of processes. Under Accelerate only an `EpochLoader` reads a dataset, and it refuses the `set_epoch` that the `Trainer` calls.
 
 **Test.** `tests/trainers/test_other_frameworks.py`.

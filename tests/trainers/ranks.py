@@ -129,6 +129,22 @@ def in_threads(join, rank, folders):
         return in_turn(lambda: [*pool.map(read, map(dataset_of, folders[rank]))])
 
 
+def in_threads_with_all_opened(join, rank, folders, takes):
+    """Each rank has made datasets of all folders. A thread reads its own ones ahead."""
+
+    def train():
+        bookmark, read = eshuf.Bookmark(), []
+        for number, folder in enumerate(folders[rank]):
+            steps = pool.submit(list, bookmark.steps(loaders[folder], number)).result()
+            read += [bookmark.take(step) if takes else step.batch for step in steps]
+        return [*map(int, itertools.chain(*read))]
+
+    join()
+    loaders = {each: EpochLoader(dataset_of(each)) for each in itertools.chain(*folders)}
+    with ThreadPoolExecutor(1) as pool:
+        return in_turn(train)
+
+
 def in_racing_threads(join, rank, folders):
     """Each rank has begun one folder before it opens the other, and they begin different ones."""
     join()

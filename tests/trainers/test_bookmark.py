@@ -4,10 +4,10 @@ import itertools
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from open_bugs import open_bug, the_bug
 from training import (
     COUNT,
     SIZE,
-    StatefulDataLoader,
     accelerate,
     devices,
     lightning,
@@ -153,6 +153,14 @@ def test_a_thread_that_reads_follow_ahead_makes_the_save_fail(epochs):
         bookmark.state_dict()
 
 
+@open_bug("it makes the calls of a loop that trains on two batches in each step")
+def test_a_prefetcher_behind_follow_in_the_same_thread_costs_no_batch(epochs):
+    next(itertools.pairwise((bookmark := Bookmark()).follow(loader_of(epochs[0]))))
+    left = count(copy_of(bookmark).follow(loader_of(epochs[0])))
+    with the_bug():
+        assert left == 2
+
+
 def test_a_program_that_ignores_what_follow_returns_is_refused(epochs):
     after(1, epochs[0]).follow(loader := loader_of(epochs[0]))
     with pytest.raises(RuntimeError, match="returns"):
@@ -173,10 +181,12 @@ def test_a_loader_or_dataset_neither_gives_nor_takes_a_state(epochs, owner):
         owner(loader).load_state_dict(loader.batches.state(SIZE))
 
 
-def test_set_epoch_is_refused_since_it_would_change_nothing(epochs):
-    for loader in loader_of(epochs[0]), Bookmark().follow(loader_of(epochs[0])):
+def test_set_epoch_is_harmless_in_a_plain_loop_and_numbers_no_pass_of_a_bookmark(epochs):
+    followed = Bookmark().follow(loader := loader_of(epochs[0]))
+    for refused in lambda: followed.set_epoch(1), lambda: (loader.set_epoch(1), count(followed)):
         with pytest.raises(RuntimeError, match=r"follow\(loader, number\)"):
-            loader.set_epoch(1)
+            refused()
+    assert count(loader) == 3
 
 
 class Wrapper(torch.utils.data.IterableDataset):
@@ -185,13 +195,6 @@ class Wrapper(torch.utils.data.IterableDataset):
 
     def __iter__(self):
         return iter(self.batches)
-
-
-@pytest.mark.parametrize("workers", [0, 2])
-@pytest.mark.parametrize("kind", [torch.utils.data.DataLoader, StatefulDataLoader])
-def test_other_loaders_are_refused_before_their_first_batch(epochs, kind, workers):
-    with pytest.raises(RuntimeError, match="only an EpochLoader"):
-        next(iter(kind(loader_of(epochs[0]).dataset, None, num_workers=workers)))
 
 
 @pytest.mark.parametrize("follows", [False, True])
@@ -221,6 +224,38 @@ def test_accelerate_knows_the_last_batch_and_its_padding(epochs):
         gathered += accelerator.gather_for_metrics(batch).tolist()
     assert (sorted(gathered), steps) == ([*range(COUNT)], [False, True, True])
     assert not accelerator.gradient_state.in_dataloader
+
+
+def test_a_prefetcher_does_not_decide_when_accelerate_steps(epochs):
+    """A thread is further ahead on some ranks than on others, which would then wait for ever."""
+    accelerator = accelerate.Accelerator(cpu=True, gradient_accumulation_steps=2)
+    ahead = [
+        *itertools.islice(loop := iter((bookmark := Bookmark()).steps(loader_of(epochs[0]))), 3)
+    ]
+    steps = []
+    for step in itertools.chain(ahead, loop):
+        bookmark.take(step)
+        with accelerator.accumulate():
+            steps.append(accelerator.sync_gradients)
+    assert steps == [False, True, False]
+
+
+@pytest.mark.parametrize("moves", [False, True])
+def test_no_error_is_caught_in_fabrics_wrapper_which_would_end_the_loop_short(epochs, moves):
+    (loader := loader_of(epochs[0])).collate_fn = lambda _: 1 / 0
+    wrapped = lightning.Fabric(**devices()).setup_dataloaders(loader, move_to_device=moves)
+    with pytest.raises(BaseException, match="setup_dataloaders") as raised:
+        next(iter(wrapped))
+    assert not isinstance(raised.value, Exception)
+    assert isinstance(raised.value.__cause__, ZeroDivisionError)
+    with pytest.raises(ZeroDivisionError):
+        next(iter(loader))
+
+
+def test_two_loaders_that_train_have_a_bookmark_each(epochs):
+    bookmarks = after(1, epochs[0]), after(2, epochs[0])
+    loops = [each.follow(loader_of(epochs[0])) for each in bookmarks]
+    assert [*map(count, loops)] == [2, 1]
 
 
 def test_fabric_reads_a_plain_loader_again_and_again(epochs):

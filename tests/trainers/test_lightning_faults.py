@@ -1,5 +1,6 @@
 """Under Lightning, a resume is right after errors, in an accumulation and beside other uses."""
 
+import contextlib
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
@@ -394,6 +395,18 @@ def test_lightning_resumes_beside_a_stateful_loader_that_has_finished(tmp_path, 
 
     fit(tmp_path, both, {(2, 3): stop})
     assert fit(tmp_path, both) == {1}
+
+
+@pytest.mark.parametrize("second", [0, 1], ids=["the same data", "other data"])
+def test_a_second_fit_beside_a_stateful_loader_skips_nothing_of_its_data(make, second):
+    def both(number, _):
+        return {"other": stateful_of(COUNT), "own": make(number)}
+
+    trainer = bare_trainer(max_steps=2, max_epochs=EPOCHS)
+    trainer.fit(model := Counter(partial(both, 0), {}))
+    with contextlib.nullcontext() if second else pytest.raises(RuntimeError, match="ckpt_path"):
+        second_fit(trainer, partial(both, second))
+    assert model.counts.sum(dim=1).tolist() == [2 * BATCH, second * COUNT, second * COUNT]
 
 
 def test_reloads_keep_their_turn_in_the_resume_of_a_second_fit(tmp_path, make):

@@ -33,6 +33,7 @@ print(json.dumps([said, [int(x) for batch in eshuf.Bookmark().follow(own) for x 
 """
 
 
+@pytest.mark.large  # It needs an environment with JAX.
 def test_one_of_two_processes_of_jax_does_not_read_as_the_only_rank(folders):
     pytest.importorskip("jax")
     environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path), "JAX_PLATFORMS": "cpu"}

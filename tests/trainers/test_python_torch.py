@@ -9,6 +9,7 @@ import pickle
 import signal
 import subprocess
 import sys
+import weakref
 
 import pytest
 from plain_epochs import client_of, plain_batches, shuffled_folder
@@ -167,6 +168,23 @@ def test_a_dataset_whose_iter_would_be_bypassed_is_refused(epoch):
 
 def check_epoch_of_worker(_):
     assert len(torch.utils.data.get_worker_info().dataset.batches.epoch) == len(ORDER)
+
+
+def test_a_loader_that_was_made_during_a_validation_works_after_it(epoch):
+    with torch.inference_mode():
+        loader = loader_of(epoch)
+    assert list(loader) == EXPECTED
+
+
+def test_a_read_that_has_ended_keeps_nothing_of_its_caller(epoch, request):
+    def read():
+        next(other := iter(loader_of(epoch)))
+        list(loader_of(epoch).batches.read())
+        return weakref.ref(other)
+
+    request.addfinalizer(gc.enable)
+    gc.disable()
+    assert read()() is None
 
 
 def test_a_loader_worker_finds_its_epoch(epoch):

@@ -7,10 +7,12 @@ import os
 import shutil
 import subprocess
 import sys
+from functools import partial
 from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
+from open_bugs import open_bug, the_bug
 
 from eshuf import Batches, Client, open_folder
 from harness import PATIENCE_S, new_name, write_records
@@ -158,6 +160,21 @@ def test_a_rank_that_reads_a_short_epoch_again_is_refused(store, kinds):
 def test_threads_that_read_copies_of_different_sizes_are_refused(store, kinds):
     own = [[kinds["first"]], [kinds["validation"]]]
     assert "(30 records)" in run(store, "in_threads", folders=own)[1]
+
+
+def test_ranks_compare_the_passes_that_they_take_from_prefetching_threads(store, kinds):
+    both = [kinds["first"], kinds["validation"]]
+    program = partial(run, store, "in_threads_with_all_opened", takes=True)
+    assert together(program(folders=[both, both])) == sorted(ALL + ALL[:30])
+    assert "would lose and repeat records" in program(folders=[both[:1], both[1:]])[1]
+
+
+@open_bug("until they end, these are the calls of ranks whose threads read both in other turns")
+def test_threads_without_a_bookmark_that_each_read_another_opened_epoch_are_refused(store, kinds):
+    own = [[kinds["first"]], [kinds["validation"]]]
+    _, second = run(store, "in_threads_with_all_opened", folders=own, takes=False)
+    with the_bug():
+        assert "would lose and repeat records" in second
 
 
 def test_a_thread_may_be_ahead_of_another_that_has_not_opened_its_dataset(store, kinds):

@@ -101,6 +101,10 @@ class Batches:
             )
         return place
 
+    def is_compared(self) -> bool:
+        """Whether other ranks of a process group read the other slices."""
+        return bool(place_in_process_group() or self._inherited) and self.rank().ranks > 1
+
     def _checked(self, place: Rank) -> Rank:
         if not 0 <= place.rank < place.ranks:
             raise ValueError(f"there is no rank {place.rank} among {place.ranks}")
@@ -152,7 +156,7 @@ class Batches:
             self._compared(consumed) if every == 1 else self.read_alone(consumed, every)
         )
 
-    def placed(self, start: int) -> Iterator[tuple[int, Batch]]:
+    def placed(self, start: int, **_: bool) -> Iterator[tuple[int, Batch]]:
         """For a `Bookmark`: the batches after `start` records, each with the position after it."""
         return NeverShort(self._placed(start))
 

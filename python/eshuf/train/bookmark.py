@@ -5,16 +5,22 @@ import operator
 import os
 import threading
 import weakref
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import replace
-from typing import Any, NamedTuple, Protocol
+from typing import Any, NamedTuple, NoReturn, Protocol
 
 from eshuf.match import Match
 from eshuf.train.batches import Batches
+from eshuf.train.comparison import comparison_at_take
 from eshuf.train.fits import CallbackCheck
 from eshuf.train.old_states import place_in
 from eshuf.train.place import Place
 
+NO_SET_EPOCH = (
+    "set_epoch changes no order and numbers no pass, so leave it out: make a loader for each "
+    "epoch, and number several passes over one with bookmark.follow(loader, number). Hugging "
+    "Face's Trainer is not supported"
+)
 _USE_STEPS = "read bookmark.steps(loader) instead, and give each step that trains to bookmark.take"
 _LOOP_AGAIN = (
     "an earlier loop over `follow` was left within this pass, and its batches count as trained "
@@ -34,15 +40,18 @@ class Loader(Protocol):
     @property
     def batches(self) -> Batches: ...
 
-    def placed(self, start: int) -> Iterator[tuple[int, Any]]:
-        """The batches after `start` records, each with the position after it."""
+    def placed(self, start: int, *, is_ahead: bool) -> Iterator[tuple[int, Any]]:
+        """The batches after `start` records, each with the position after it.
+
+        `is_ahead` says that they may be read before they train.
+        """
 
 
 class Ticket:
     """The places around a batch. It is no dataclass or tuple, so frameworks leave it alone."""
 
-    def __init__(self, before: Place, after: Place) -> None:
-        self.before, self.after = before, after
+    def __init__(self, before: Place, after: Place, compare: Callable[[], None] | None) -> None:
+        self.before, self.after, self.compare = before, after, compare
 
 
 class Step(NamedTuple):
@@ -61,6 +70,7 @@ class Bookmark:
 
     def __init__(self, *, saved_epoch: int | None = None, saved_records: int | None = None) -> None:
         self._told = saved_epoch, saved_records
+        self._compared: int | None = None  # The last pass that `take` compared among the ranks.
         self._go_to(Place())
 
     def _go_to(self, place: Place) -> None:
@@ -110,6 +120,9 @@ class Bookmark:
                 "reorder batches, and begin a new loop after a load. To give up the rest of a "
                 "pass, call bookmark.skip_to"
             )
+        if ticket.compare and self._compared != its.number:
+            ticket.compare()
+            self._compared = its.number
         self._place, self._loaded_match = ticket.after, None
         return batch
 
@@ -188,6 +201,9 @@ class Steps:
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         self._bookmark.load_state_dict(state)
 
+    def set_epoch(self, _number: int) -> NoReturn:
+        raise RuntimeError(NO_SET_EPOCH)
+
 
 class Followed(Steps):
     def __init__(self, bookmark: Bookmark, loader: Loader, number: int | None) -> None:
@@ -215,6 +231,9 @@ def refuse_in_place_of_follow(loader: Loader, batches_given: int) -> None:
 class _StepLoop(Iterator[Any]):
     """No generator, since one that has raised would say that its pass is over."""
 
+    _is_ahead = True
+    _compare: Callable[[], None] | None = None
+
     def __init__(self, bookmark: Bookmark, loader: Loader, number: int) -> None:
         self._bookmark, self.loader, self._number = bookmark, loader, number
         self._source: Iterator[tuple[int, Any]] | None = None
@@ -236,16 +255,19 @@ class _StepLoop(Iterator[Any]):
     def _read(self) -> Step:
         if self._source is None:
             self._at = self._begin()
-            self._source = self.loader.placed(self._at.consumed)
+            if self._is_ahead:
+                self._compare = comparison_at_take(self.loader.batches, self._at.consumed)
+            self._source = self.loader.placed(self._at.consumed, is_ahead=self._is_ahead)
         end, batch = next(self._source)
         before, self._at = self._at, replace(self._at, consumed=end)
-        return Step(batch, Ticket(before, self._at))
+        return Step(batch, Ticket(before, self._at, self._compare))
 
 
 class _FollowedLoop(_StepLoop):
     """Its pass ends when the loop does, so a resume repeats what the program does after a loop
     only if the checkpoint is from within it."""
 
+    _is_ahead = False
     _expected: Place | None = None  # The bookmark's place, unless something else has moved that.
 
     def _begin(self) -> Place:

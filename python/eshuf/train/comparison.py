@@ -1,9 +1,12 @@
 """When a rank compares its loops with those of the other ranks, and what it says of them."""
 
 import threading
+from collections.abc import Callable
+from functools import partial
 from typing import Protocol
 
 from eshuf.read.samples import Samples
+from eshuf.train import under_accelerate
 from eshuf.train.agreement import (
     Claim,
     Turn,
@@ -47,6 +50,20 @@ def _agree_on_slices(batches: Cut) -> None:
         agree(f"slice {rank} {batches.epoch.order}", str(group.rank), words)
 
 
+def comparison_at_take(batches: Cut, start: int) -> Callable[[], None] | None:
+    """Prefetching threads run in any order, but all ranks take their passes in the same one."""
+    if not place_in_process_group() or batches.rank().ranks == 1:
+        return None
+    answer, words, _ = _claim(batches, start)
+    claim = Claim(f"{answer} {start}", f"{words}, from record {start}", 0)
+    return partial(_agree_in_main_thread, _loops(batches, "take"), claim)
+
+
+def _agree_in_main_thread(loops: str, claim: Claim) -> None:
+    if threading.current_thread() is threading.main_thread():
+        agree_on_loop(loops, claim)
+
+
 class Comparison:
     """Of one loop in the rank's process. One rank may take a first batch alone."""
 
@@ -63,6 +80,8 @@ class Comparison:
         if self._has_failed:
             self._note_read(has_failed=False)
         if not self._is_made and place_in_process_group() and batches.rank().ranks > 1:
+            if batches.members is None:
+                under_accelerate.refuse_second_division(number)
             # Threads run in any order, so their loops are counted for each length of epoch.
             in_order = threading.current_thread() is threading.main_thread()
             self._loops = _loops(batches, "loop" if in_order else f"thread {len(batches.epoch)}")

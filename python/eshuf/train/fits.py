@@ -1,5 +1,6 @@
 """What loaders know of `eshuf.lightning`, which they must not import."""
 
+import sys
 import weakref
 from typing import Any, Protocol
 
@@ -16,6 +17,11 @@ KEPT = {"kept_by": "eshuf.lightning.EpochCallback"}
 # The trainers that have an `EpochCallback`, each with the matches of a checkpoint that it is about
 # to go on from.
 fits = weakref.WeakKeyDictionary[Any, list[Match]]()
+
+
+def has_lightning() -> bool:
+    """Whether the program has imported it or its Fabric, under any of their names."""
+    return "lightning" in sys.modules or "lightning_fabric" in sys.modules
 
 
 def training_loaders(trainer: Any) -> list[Any]:  # noqa: ANN401
@@ -56,7 +62,7 @@ class CallbackCheck:
 
     def __init__(self) -> None:
         self._loops = weakref.WeakSet[_Loop]()
-        self._has_passed = False
+        self._has_passed = self._awaits_loop = False
 
     def __reduce__(self) -> tuple[type, tuple[()]]:
         return type(self), ()
@@ -64,7 +70,13 @@ class CallbackCheck:
     def watch(self, loop: _Loop) -> None:
         self._loops.add(loop)
 
+    def is_fabrics_turn(self) -> bool:
+        """Whether Fabric may be making the iterator. So it seems in `Trainer.validate` too."""
+        awaited, self._awaits_loop = self._awaits_loop, False
+        return awaited and has_lightning() and not _running()
+
     def set_epoch(self, _number: int) -> None:
+        self._awaits_loop = not _running()
         waiting = (loop.loader for loop in self._loops if not loop.has_begun)
         if not self._has_passed and not all(map(is_in_fit, waiting)):
             raise RuntimeError(NO_CALLBACK)

@@ -25,10 +25,18 @@ _OPTIONS = (
     "prefetch_factor",
     "persistent_workers",
 )
+_NO_SECOND_TRY = (
+    "a framework's wrapper cannot go on after this error. To catch it, leave the EpochLoader out "
+    "of Fabric's setup_dataloaders, and move each batch with fabric.to_device"
+)
 
 
 def unchanged(batch: Batch) -> Batch:
     return batch
+
+
+class LoopEnded(BaseException):
+    """No `Exception`, since a program that caught one and read on would get a short epoch."""
 
 
 class _CollateError:
@@ -121,6 +129,9 @@ class Loop(Iterator[Any]):
     `check` is told the loader and the number of batches so far, before each.
     """
 
+    is_ahead = False  # Of training, so that its last batch says nothing of the step that trains.
+    is_in_generator = False  # Fabric's, which says after an error that the loop is over.
+
     def __init__(
         self,
         loader: DataLoader[Any],
@@ -156,19 +167,23 @@ class Loop(Iterator[Any]):
             self.consumed, self._given = batches.end_of_batch(start), self._given + 1
             if isinstance(batch, _CollateError):
                 batch.reraise()
-        except StopIteration as error:
-            raise RuntimeError(f"StopIteration was raised for the batch at {start}") from error
-        except Exception:
+        except Exception as error:
             self._comparison.after_failure()
+            if self.is_in_generator:
+                raise LoopEnded(_NO_SECOND_TRY) from error
+            if isinstance(error, StopIteration):
+                raise RuntimeError(f"StopIteration was raised for the batch at {start}") from error
             raise
-        self._end.note_batch(batches, start)
+        left = batches.count(start), len(batches.epoch) - start
+        self._end.note_batch(*left, batches.global_batch_size)
         return batch
 
     def _begin(self) -> int:
         if get_worker_info():
             raise RuntimeError("each worker of another loader would repeat this one's batches")
         self._batches.rank()
-        self._open.enter_context(self._end.announced())
+        if not self.is_ahead:
+            self._open.enter_context(self._end.announced())
         self._comparison = Comparison(self._batches, self.start)
         return self.start
 

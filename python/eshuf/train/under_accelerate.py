@@ -4,12 +4,31 @@ import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from eshuf.train.batches import Batches
+_DIVIDED_AGAIN = (
+    "Accelerate is reading a stream that it divides among the ranks, and these batches are divided "
+    "already, so records would be lost: loop over an EpochLoader that is neither wrapped nor "
+    "prepared. If that stream is of other data, give the dataset the ranks' process `group`. "
+    "Hugging Face's Trainer is not supported"
+)
+
+_has_read_on = False  # Past a first batch, in any loop of this process.
 
 
 def runs() -> bool:
     state = sys.modules.get("accelerate.state")
     return bool(state and state.is_initialized())
+
+
+def refuse_second_division(batches_given: int) -> None:
+    """For a loop that may be within a wrapper. Accelerate still lists a loader whose loop was left,
+    as by a short validation, so its list counts only until this process has read on in a loop."""
+    global _has_read_on
+    if runs() and not _has_read_on:
+        stream = sys.modules["torch.utils.data"].IterableDataset
+        loaders = sys.modules["accelerate.state"].GradientState().dataloader_references
+        if any(isinstance(getattr(each, "dataset", None), stream) for each in loaders):
+            raise RuntimeError(_DIVIDED_AGAIN)
+        _has_read_on = batches_given > 0
 
 
 class LoopEnd:
@@ -18,10 +37,10 @@ class LoopEnd:
     end_of_dataloader = False
     remainder = 0
 
-    def note_batch(self, batches: Batches, start: int) -> None:
-        self.end_of_dataloader = batches.count(start) == 1
-        records = len(batches.epoch) - start
-        self.remainder = records if records < batches.global_batch_size else 0
+    def note_batch(self, batches_left: int, records_left: int, size: int) -> None:
+        """The counts include this batch."""
+        self.end_of_dataloader = batches_left == 1
+        self.remainder = records_left if records_left < size else 0
 
     @contextmanager
     def announced(self) -> Iterator[None]:

@@ -1,0 +1,91 @@
+"""Any loader may read an `EpochDataset`, unless it could restart or divide it unseen."""
+
+import sys
+
+import pytest
+from plain_epochs import plain_batches
+from training import SIZE, StatefulDataLoader, accelerate, loader_of, numbers, on_ranks, torch
+
+from eshuf.torch import EpochDataset, EpochLoader
+
+pytestmark = [pytest.mark.filterwarnings("ignore"), pytest.mark.usefixtures("failed_loaders")]
+
+DataLoader = torch.utils.data.DataLoader
+LIGHTNING = "lightning", "lightning_fabric"
+
+
+class Wrapper(torch.utils.data.IterableDataset):
+    def __init__(self, read):
+        self.read = read
+
+    def __iter__(self):
+        return iter(self.read())
+
+
+@pytest.fixture
+def _without_lightning(monkeypatch):
+    for name in LIGHTNING:
+        monkeypatch.delitem(sys.modules, name, raising=False)
+
+
+@pytest.mark.usefixtures("_without_lightning")
+@pytest.mark.parametrize("tail", ["drop", "pad", "short"])
+@pytest.mark.parametrize("workers", [0, 1, 2, 4])
+def test_a_plain_loader_reads_the_whole_epoch_in_order(epochs, workers, tail):
+    dataset = EpochDataset(epochs[0], SIZE, tail=tail)
+    loader = DataLoader(dataset, None, num_workers=workers, persistent_workers=workers > 1)
+    assert [*loader] == [*loader] == plain_batches([*epochs[0]], SIZE, tail)
+
+
+@pytest.mark.usefixtures("_without_lightning")
+def test_only_one_worker_may_read_through_a_wrapper(epochs):
+    wrapper = Wrapper(loader_of(epochs[0]).dataset.__iter__)
+    assert [*DataLoader(wrapper, None, num_workers=1)] == plain_batches([*epochs[0]], SIZE, "short")
+    with pytest.raises(RuntimeError, match="in several workers"):
+        next(iter(DataLoader(wrapper, None, num_workers=2)))
+
+
+@pytest.mark.usefixtures("_without_lightning")
+@pytest.mark.parametrize("workers", [0, 2])
+def test_a_stateful_loader_gets_no_state(epochs, workers):
+    loader = StatefulDataLoader(loader_of(epochs[0]).dataset, None, num_workers=workers)
+    with pytest.raises(RuntimeError, match="no place of its own"):
+        loader.state_dict()
+
+
+@pytest.mark.parametrize(("workers", "start"), [(0, None), (2, "fork"), (1, "spawn")])
+def test_other_loaders_are_refused_beside_lightning(epochs, workers, start):
+    dataset = loader_of(epochs[0]).dataset
+    with pytest.raises(RuntimeError, match="beside Lightning"):
+        next(iter(DataLoader(dataset, None, num_workers=workers, multiprocessing_context=start)))
+
+
+@pytest.mark.usefixtures("_without_lightning")
+def test_other_loaders_are_refused_under_accelerate(epochs):
+    loader = DataLoader(loader_of(epochs[0]).dataset, None, collate_fn=numbers)
+    with pytest.raises(RuntimeError, match="or Accelerate"):
+        next(iter(accelerate.Accelerator(cpu=True).prepare(loader)))
+
+
+def read_as_a_rank(epochs, _to):
+    for name in LIGHTNING:
+        sys.modules.pop(name, None)
+    dataset = loader_of(epochs[0]).dataset
+    assert [*DataLoader(dataset, None)] == [*EpochLoader(dataset)]
+    with pytest.raises(RuntimeError, match="workers of several ranks"):
+        next(iter(DataLoader(dataset, None, num_workers=1)))
+
+    options = accelerate.DataLoaderConfiguration(dispatch_batches=False)
+    accelerator = accelerate.Accelerator(cpu=True, dataloader_config=options)
+    for read in dataset.batches.read, EpochLoader(dataset).__iter__:
+        with pytest.raises(RuntimeError, match="divided already"):
+            next(iter(accelerator.prepare(DataLoader(Wrapper(read), collate_fn=len))))
+    accelerator.free_memory()  # It lists those loaders until they are freed.
+    assert len([*EpochLoader(dataset)]) == 3
+    next(iter(validation := accelerator.prepare(DataLoader(Wrapper(lambda: range(9))))))
+    assert accelerator.gradient_state.active_dataloader is validation
+    assert len([*EpochLoader(dataset)]) == 3
+
+
+def test_several_ranks_are_neither_divided_again_nor_kept_from_comparing(folders, tmp_path):
+    on_ranks(2, read_as_a_rank, folders, tmp_path)
