@@ -30,4 +30,6 @@ refuse to use the catalog until they have closed the teams under that id. A coor
 - A closed team's token gets a 401, and not a 503, since it may never come back. So trainers no longer outlast a restore.
 - A share needs both teams' `--keep-access`, so that a confirmation without it leaves no share in either direction.
 - The team `admin` is never closed. Its token follows from the secret, and whoever restores has that.
+- Lost metadata is now told from a new cluster by the cluster's id in the folders, which made the lists of witnesses needless for that too.
+- A backup names the workers whose drains had ended. The restore takes their drains as over if no undrain has followed, and only if it has heard all other workers; otherwise it waits, as before.
 - A worker that returns late may repeat a drain, but never end one. Without a quorum, its marks can be older than a drain that was given since.

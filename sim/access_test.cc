@@ -10,6 +10,9 @@
 
 #include "cluster/coordinator/catalog/teams.h"
 #include "cluster/coordinator/catalog/tokens.h"
+#include "cluster/protocol/forced_start.pb.h"
+#include "runtime/net/pass.h"
+#include "runtime/net/rpc.h"
 #include "sim/beds.h"
 #include "sim/cluster.h"
 #include "sim/script.h"
@@ -158,6 +161,47 @@ TEST(Access, WhatWasWithdrawnOrRemovedStaysSoAfterARestoreOnOtherMachines) {
   for (uint64_t seed = 1; seed <= 4; ++seed) {
     const auto story = std::bind_front(WithdrawAndLoseTheMetadata, seed % 2 == 0);
     EXPECT_EQ(Play(seed, {.machines = 5}, story).violation, "");
+  }
+}
+
+// The coordinators lose power between the announcement and the return of etcd's quorum. The last of
+// them comes back only after the confirmation.
+Task<> ForceEtcdToStart(Cluster& cluster, ApiClient& admin) {
+  const std::string token = co_await AddTeam(admin, "t");
+  const auto ask = [&](size_t coordinator) {
+    return ApiClient(cluster.client, OneCoordinator(cluster, coordinator, token));
+  };
+  ApiClient early = ask(0);
+  ApiClient late = ask(cluster.coordinators.size() - 1);
+  ++cluster.etcd.quorum_losses;
+  co_await cluster.client.Sleep(5s);
+  RpcClient rpc(cluster.client, MakeClusterPass(kSecret));
+  pb::ForcedStarts start;
+  start.add_ids(7);
+  for (Server& server : cluster.coordinators) {
+    pb::Peer coordinator;
+    coordinator.set_address(server.Address(kRpcPort));
+    co_await rpc.Ask<pb::ForcedStarts>(coordinator, start, 5s);
+    server.Halt(true);
+  }
+  --cluster.etcd.quorum_losses;
+  for (size_t index = 0; index + 1 < cluster.coordinators.size(); ++index) {
+    cluster.coordinators[index].Resume(true);
+  }
+  Result<json> first = co_await Try(early.Get("/v1/jobs"));
+  while (first.Is(ErrorKind::kUnavailable)) first = co_await Try(early.Get("/v1/jobs"));
+  EXPECT_TRUE(first.Is(ErrorKind::kDenied));
+
+  const json keep{{"keep_access", true}};
+  co_await admin.Post("/v1/teams/t/confirm", keep);
+  cluster.coordinators.back().Resume(true);
+  co_await cluster.client.Sleep(20s);
+  EXPECT_TRUE((co_await Try(late.Get("/v1/jobs"))).ok());
+}
+
+TEST(Access, AForcedStartClosesTheTeamsBeforeAnyAnswerAndOnlyOnce) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    EXPECT_EQ(Play(seed, {.coordinators = 3}, ForceEtcdToStart).violation, "");
   }
 }
 

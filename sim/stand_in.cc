@@ -73,7 +73,6 @@ Task<> StandIn::Serve(std::string address, std::string coordinator) {
   blobs_.ServeOn(server);
   server.Handle(witness, &Witness::Add);
   server.Handle(witness, &Witness::Acknowledge<pb::RevokedSums>);
-  server.Handle(witness, &Witness::Acknowledge<pb::UseMark>);
   server.Handle(witness, &Witness::Acknowledge<pb::WhichAreFinished>);
   server.Handle(witness, &Witness::Acknowledge<pb::FinishedOwners, pb::Empty>);
 

@@ -160,6 +160,10 @@ def assert_whole(cluster, folder):
     names = sorted(dataset["name"] for dataset in datasets)
     fifth = [*FROM_SOURCES, "withheld", "kept"] * ("withheld_job" in cluster.names)
     assert names == sorted(["lines", "samples", *later, *latest, *fifth])
+    if token := cluster.names.get("closed_token"):
+        assert Team(cluster, "closed", token).request("GET", "/v1/jobs").status == 401
+        review = cluster.json("team", "confirm", "closed", "--dry-run")
+        assert (review["closed"], len(review["tokens"])) == (True, 1)
     if fifth:
         assert_whole_from_format_5(cluster, folder)
     if latest:

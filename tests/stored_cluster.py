@@ -134,6 +134,7 @@ def fill_with_withheld(cluster, folder):
         cluster.run("dataset", "add", name, "-", input=b"".join(LINES[:50]))
         names[f"{name}_job"] = cluster.shuffle(name, "--seed=stored")
         cluster.run("wait", names[f"{name}_job"], "--all-copies")
+    names["closed_token"] = cluster.json("team", "add", "closed")["token"]  # From format 7 on.
     cluster.run("backup", folder / "earlier.json")
     for name in "withheld", "kept":
         cluster.run("dataset", "rm", name)

@@ -63,6 +63,7 @@ def test_a_stored_backup_restores_whole(stored, tmp_path):
     subprocess.run(["rm", "-r", *stored.folder.glob("etcd-*")], check=True)
     stored.up()
     restore_and_confirm(stored, tmp_path / "backup.json")
+    stored.names.pop("closed_token", None)
     stored.names["maintenance"] = 0  # A restore ends it.
     assert_whole(stored, tmp_path)
     assert_same_etags(stored)

@@ -5,8 +5,9 @@ import json
 import os
 
 import pytest
+from restoring import lose_metadata_while_off
 
-from harness import wait_until
+from harness import Process, wait_until
 
 
 def restore(cluster, backup):
@@ -52,7 +53,7 @@ def switch_off_and_drain(cluster, workers):
         waits = report.get("draining", {})
         return all("it to answer" in waits.get(one.name, "") for one in workers)
 
-    for worker in workers:
+    for worker in filter(Process.alive, workers):
         worker.kill()
     cluster.run("drain", *(one.name for one in workers))
     wait_until(all_are_awaited, "the drains wait for their workers")
@@ -99,3 +100,22 @@ def test_removing_orphans_releases_a_worker_that_is_gone(start_cluster, tmp_path
     wait_until(lambda: b"does not know" in cluster.attempt("health").stdout, "health says so")
     cluster.run("orphans", "--remove")
     cluster.run("drain", gone.name, "--wait")
+
+
+@pytest.mark.parametrize("since", ["nothing", "undrained"])
+def test_a_drain_that_had_ended_before_the_backup_stays_so(start_cluster, tmp_path, since):
+    cluster = start_cluster(workers=6, coordinators=1)
+    cluster.run("dataset", "add", "d", "-", input=b"a\n")
+    retired = cluster.workers[-1]
+    cluster.run("drain", retired.name, "--wait")
+    cluster.run("backup", tmp_path / "backup")
+    if since == "undrained":
+        for command in "undrain", "drain":
+            cluster.run(command, retired.name)
+    lose_metadata_while_off(cluster, [retired])
+    retired.kill()
+    cluster.run("restore", tmp_path / "backup")
+    if since == "undrained":
+        switch_off_and_drain(cluster, [retired])
+    else:
+        cluster.run("drain", retired.name, "--wait")

@@ -11,8 +11,8 @@ from restoring import lose_metadata, lose_metadata_while_off, restore_and_confir
 from harness import PATIENCE_S, add_team, wait_until
 
 
-@pytest.mark.parametrize("lists", ["kept", "missing, as under 0.4.0"])
-def test_lost_metadata_answers_503_until_it_is_restored(start_cluster, tmp_path, lists):
+@pytest.mark.parametrize("ids", ["kept", "missing, as under 0.5.0"])
+def test_lost_metadata_answers_503_until_it_is_restored(start_cluster, tmp_path, ids):
     cluster = start_cluster(workers=1, coordinators=1)
     team = add_team(cluster, "a")
     team.run("dataset", "add", "text", "-", input=b"one\n")
@@ -20,10 +20,14 @@ def test_lost_metadata_answers_503_until_it_is_restored(start_cluster, tmp_path,
     signed = [urlsplit(who.json("urls", job)["urls"][0]).path for who in (team, cluster)]
     signed += [team.request("GET", url).headers["location"] for url in signed]
     cluster.run("backup", tmp_path / "backup")
-    lose_metadata_while_off(cluster, [])
-    if lists != "kept":
-        for path in cluster.folder.glob("*/witnesses"):
+    if ids != "kept":
+        cluster.workers[0].kill()
+        cluster.coordinators[0].kill()
+        for path in cluster.folder.glob("*/cluster-*"):
             path.unlink()
+    lose_metadata_while_off(cluster, [])
+    worker = urlsplit(cluster.json("workers")["workers"][0]["url"]).netloc
+    signed[2:] = [urlsplit(url)._replace(netloc=worker).geturl() for url in signed[2:]]
 
     def statuses():
         paths = [f"/v1/jobs/{job}", "/v1/jobs", "/v1/datasets/a%2Ftext", "/v1/teams"]
@@ -42,7 +46,7 @@ def test_lost_metadata_answers_503_until_it_is_restored(start_cluster, tmp_path,
 def test_a_cluster_that_had_only_teams_is_begun_afresh_on_purpose(start_cluster):
     cluster = start_cluster(workers=1, coordinators=1)
     team = add_team(cluster, "a")
-    wait_until((cluster.workers[0].dir / "witnesses").exists, "the worker knows of the use")
+    wait_until(lambda: any(cluster.workers[0].dir.glob("cluster-*")), "the worker knows of the use")
     lose_metadata(cluster)
     assert team.request("GET", "/v1/jobs").status == 503
     assert b"lost its metadata" in cluster.attempt("health").stdout

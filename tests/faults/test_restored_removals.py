@@ -47,6 +47,7 @@ def test_all_ends_while_no_worker_answers_and_one_late_worker_remembers(start_cl
     assert team.json("jobs")["jobs"] == []
     assert [one.request("GET", "/v1/jobs").status for one in (other, revoked)] == [401, 401]
     assert [each["state"] for each in team.json("dataset", "list")["datasets"]] == ["withheld"]
+    cluster.workers[3].resume()
     wait_until(lambda: drained(cluster) == ["worker-3"], "it is shown as drained")
 
 

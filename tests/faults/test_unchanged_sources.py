@@ -16,7 +16,7 @@ from last_copies import (
     shuffle_and_check,
     wait_until_healthy,
 )
-from restoring import lose_metadata
+from restoring import lose_metadata, restore_and_confirm
 from token_files import FORMAT, documents, index_of
 
 from harness import Team, flip_a_bit, logged, wait_until, write_records
@@ -133,7 +133,7 @@ def test_a_restore_finds_later_documents_on_the_shelves(start_cluster, tmp_path,
     for worker in cluster.workers:
         shutil.rmtree(worker.dir)
     lose_metadata(cluster)
-    cluster.run("restore", tmp_path / "backup.json")
+    restore_and_confirm(cluster, tmp_path / "backup.json")
 
     assert_epoch(team, old, 1, FEW)
     shuffle_and_check(team, 2, records=FEW)

@@ -13,7 +13,6 @@
 #include "cluster/coordinator/probes/reach.h"
 #include "cluster/coordinator/restore/forced_starts.h"
 #include "cluster/coordinator/restore/revocations.h"
-#include "cluster/coordinator/restore/use_marks.h"
 #include "cluster/coordinator/source/withdrawn_roots.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/task_group.h"
@@ -134,7 +133,6 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Disk& disk, Listener& rpc_lis
   services.Spawn(ServeGarbage(coordinator));
   services.Spawn(KeepShelf(coordinator));
   services.Spawn(KeepExchangingRevocations(coordinator));
-  services.Spawn(KeepMarkingDisks(coordinator));
   services.Spawn(forced_starts.Run());
   services.Spawn(ResolveOldRoots(coordinator));
   services.Spawn(ServePresentRoots(coordinator));

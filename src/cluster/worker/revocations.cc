@@ -8,7 +8,6 @@
 #include <iterator>
 
 #include "cluster/protocol/revocations.pb.h"
-#include "cluster/store/use_mark_file.h"
 #include "cluster/worker/services.h"
 
 namespace eshuf {
@@ -111,8 +110,6 @@ class Revocations {
 
 Task<> ServeRevocations(WorkerContext& worker) {
   Revocations revocations(worker);
-  UseMarkFile mark(worker.host, worker.disk);
-  worker.server.Handle(mark, &UseMarkFile::Exchange);
   worker.server.Handle(revocations, &Revocations::Exchange);
   worker.server.Handle(revocations, &Revocations::Sum);
   co_await Forever();

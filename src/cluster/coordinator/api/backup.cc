@@ -10,6 +10,7 @@
 
 #include "cluster/coordinator/api/cluster_identity.h"
 #include "cluster/coordinator/api/lost_metadata.h"
+#include "cluster/coordinator/api/retired_workers.h"
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/grants.h"
 #include "cluster/coordinator/catalog/keys.h"
@@ -19,7 +20,6 @@
 #include "cluster/coordinator/restore/former_workers.h"
 #include "cluster/coordinator/restore/removed_jobs.h"
 #include "cluster/coordinator/restore/revocations.h"
-#include "cluster/coordinator/restore/use_marks.h"
 #include "cluster/reader/fresh_answers.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
@@ -74,7 +74,10 @@ Task<std::string> AddPage(CoordinatorContext& coordinator, std::string name,
   }
   const std::string from = is_first ? "" : FromHex(name.substr(dot + 1));
   BackupPage page = co_await ListForBackup(meta, revision, from, kPageBytes);
-  if (is_first) co_await AddWorkersToBackup(coordinator, page.listing);
+  if (is_first) {
+    co_await AddWorkersToBackup(coordinator, page.listing);
+    co_await AddRetiredToBackup(coordinator, page.listing);
+  }
   const std::string next = IdText(page.listing.revision) + '.' + Hex(page.next);
   if (!page.next.empty()) (void)co_await Try(HoldHistory(meta));  // etcd may be full.
   co_await coordinator.host.Offload([&] {
@@ -101,10 +104,6 @@ Task<HttpResponse> Backup(CoordinatorContext& coordinator, const ApiCall& call) 
       co_await Within(coordinator.host, kRegisterPatience, "the register of workers",
                       CountMachines(coordinator.host, coordinator.fleet.roster));
   backup["machines"] = machines;
-  if (!backup.contains("next")) {
-    std::set<uint64_t> marked;
-    (void)co_await Try(MarkDisks(coordinator, marked));  // etcd may be full.
-  }
   HttpResponse response;
   co_await coordinator.host.Offload([&] {
     backup["sha256"] = Hex(Sha256(backup["entries"].dump()));
@@ -173,7 +172,7 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator,
   bool taken = co_await Restore(catalog.unfenced, std::move(step));
   for (const std::string& key : joined) co_await DropPieces(catalog.unfenced, key);
   if (taken && last) {
-    co_await GatherRevocations(coordinator);
+    const std::set<WorkerId> heard = co_await GatherRevocations(coordinator);
     if (!co_await RemoveRevivedJobs(coordinator, catalog.unfenced, ""))
       co_return JsonResponse({{"entries", count}, {"again", true}});
     const pb::Register former = co_await ReadFormerWorkers(catalog.meta);
@@ -188,6 +187,7 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator,
                     .note = catalog.events.Note(ClusterEvent(call.actor(), "restored", backup))};
     end.note.puts.push_back(
         {keys::Of(keys::kRestoreTime), std::to_string(coordinator.host.UnixSeconds())});
+    end.note.puts.push_back(co_await ClearRetiredWorkers(catalog.meta, former, heard));
     taken = co_await Restore(catalog.unfenced, std::move(end));
     // So that each worker soon has what only the others knew.
     co_await ShareRevocations(coordinator);

@@ -6,8 +6,8 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/coordinator/api/lost_metadata.h"
 #include "cluster/coordinator/catalog/keys.h"
-#include "cluster/coordinator/restore/use_marks.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {

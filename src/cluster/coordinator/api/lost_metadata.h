@@ -7,6 +7,9 @@
 
 namespace eshuf {
 
+// Whether the metadata has ever had a team or a dataset, or has been restored.
+Task<bool> IsInUse(MetaStore& meta);
+
 // Whether the metadata has never been used, while some disk shows that the cluster has.
 Task<bool> IsMetadataLost(CoordinatorContext& coordinator);
 

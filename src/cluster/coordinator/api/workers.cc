@@ -4,13 +4,13 @@
 #include <string>
 
 #include "cluster/coordinator/api/changes.h"
+#include "cluster/coordinator/api/lost_metadata.h"
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/drain_marks.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/heal/report.h"
 #include "cluster/coordinator/http/fields.h"
 #include "cluster/coordinator/restore/revocations.h"
-#include "cluster/coordinator/restore/use_marks.h"
 
 namespace eshuf {
 namespace {

@@ -218,7 +218,8 @@ Task<bool> Restore(MetaStore& meta, RestoreStep step) {
   end.conditions.push_back(*under_way);
   end.puts.push_back({keys::Of(keys::kFreed), ""});
   end.puts.push_back({keys::Of(keys::kLastRestore), step.backup});
-  end.deletes = {under_way->key, keys::Of(keys::kWorkersAtBackup), keys::Of(keys::kRestoredWhole)};
+  end.deletes = {under_way->key, keys::Of(keys::kWorkersAtBackup), keys::Of(keys::kRetiredAtBackup),
+                 keys::Of(keys::kRestoredWhole)};
   if (co_await meta.Commit(std::move(end))) co_return true;
   throw Overtaken();
 }

@@ -15,12 +15,6 @@ std::string Mark(const std::string& worker, uint64_t number) {
   return HashOfToken(fmt::format("drain:{}:{}", worker, number));
 }
 
-Task<uint64_t> CountMarks(MetaStore& meta, std::string worker) {
-  uint64_t count = 0;
-  while (co_await meta.Get(keys::Of(keys::kTokens, Mark(worker, count)))) ++count;
-  co_return count;
-}
-
 Task<> FollowLastOf(MetaStore& meta, const DrainSubject& worker, uint64_t marks) {
   MetaTransaction change = DrainChange(worker, marks % 2 == 1);
   change.conditions.push_back({keys::Of(keys::kTokens, Mark(worker.id, marks)), 0});
@@ -28,6 +22,12 @@ Task<> FollowLastOf(MetaStore& meta, const DrainSubject& worker, uint64_t marks)
 }
 
 }  // namespace
+
+Task<uint64_t> CountDrainMarks(MetaStore& meta, std::string worker) {
+  uint64_t count = 0;
+  while (co_await meta.Get(keys::Of(keys::kTokens, Mark(worker, count)))) ++count;
+  co_return count;
+}
 
 // A drain is known by the revision of its key, so asking again leaves that alone.
 MetaTransaction DrainChange(const DrainSubject& worker, bool drain) {
@@ -38,7 +38,7 @@ MetaTransaction DrainChange(const DrainSubject& worker, bool drain) {
 }
 
 Task<> AddDrainMark(MetaStore& meta, std::string worker, bool drain, MetaTransaction& change) {
-  uint64_t next = co_await CountMarks(meta, worker);
+  uint64_t next = co_await CountDrainMarks(meta, worker);
   change.conditions.push_back({keys::Of(keys::kTokens, Mark(worker, next)), 0});
   // An earlier release may have begun the drain, and left no mark.
   if (!drain && next == 0) change.puts.push_back(Revocation(Mark(worker, next++)));
@@ -61,12 +61,12 @@ Task<> RenumberEarlyDrains(MetaStore& meta) {
 }
 
 Task<> FollowDrainMarks(MetaStore& meta, DrainSubject worker) {
-  const uint64_t count = co_await CountMarks(meta, worker.id);
+  const uint64_t count = co_await CountDrainMarks(meta, worker.id);
   if (count > 0) co_await FollowLastOf(meta, worker, count);
 }
 
 Task<> RepeatDrain(MetaStore& meta, DrainSubject worker) {
-  const uint64_t count = co_await CountMarks(meta, worker.id);
+  const uint64_t count = co_await CountDrainMarks(meta, worker.id);
   if (count % 2 == 1) co_await FollowLastOf(meta, worker, count);
 }
 

@@ -2,6 +2,7 @@
 // revocation of a hash, since the workers keep those for a restore.
 #pragma once
 
+#include <cstdint>
 #include <string>
 
 #include "cluster/coordinator/meta/meta_store.h"
@@ -14,6 +15,9 @@ struct DrainSubject {
   std::string name;
   std::string first_name;  // Releases before 0.3.0 kept a drain under this.
 };
+
+// The number grows with each drain of the worker with this id, and with each undrain.
+Task<uint64_t> CountDrainMarks(MetaStore& meta, std::string worker);
 
 // Drains or undrains the worker. It fails if the worker is drained already.
 MetaTransaction DrainChange(const DrainSubject& worker, bool drain);

@@ -54,6 +54,7 @@ inline constexpr std::string_view kRestoring = "catalog/restoring";  // The back
 
 // Only in backups, and during a restore: the pb::Register of the cluster's workers.
 inline constexpr std::string_view kWorkersAtBackup = "catalog/workers";
+inline constexpr std::string_view kRetiredAtBackup = "catalog/retired";  // See retired_workers.h
 
 // These are outside the catalog, and so not in backups.
 inline constexpr std::string_view kLastRestore = "restore/last";  // The checksum, once it has ended
@@ -66,7 +67,6 @@ inline constexpr std::string_view kDeleted = "deleted/";       // SLOT: the key 
 inline constexpr std::string_view kDueSeries = "due-series/";  // JOB: see due_series.h
 inline constexpr std::string_view kAttempts = "attempt/";      // TEAM/REQUEST: its latest attempt
 inline constexpr std::string_view kEarlyDrains = "restore/drain/";    // WORKER: see drain_marks.h
-inline constexpr std::string_view kInUse = "fleet/witnesses";         // See restore/use_marks.h
 inline constexpr std::string_view kForcedStarts = "restore/forced/";  // ID: it has closed the teams
 inline constexpr std::string_view kRootsSet = "roots-set";  // Changes when a team's roots are set
 

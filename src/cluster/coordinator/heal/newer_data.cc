@@ -32,7 +32,7 @@ Task<std::optional<Cleared>> ReadCleared(MetaStore& meta) {
 
 Task<> Replace(MetaStore& meta, Cleared cleared, const Workers& workers) {
   if (workers == cleared.workers) co_return;
-  cleared.if_unchanged.puts.push_back({keys::Of(keys::kCleared), nlohmann::json(workers).dump()});
+  cleared.if_unchanged.puts.push_back(ClearedEntry(workers));
   if (!co_await meta.Commit(std::move(cleared.if_unchanged))) {
     throw Error(ErrorKind::kUnavailable, "the metadata has changed meanwhile");
   }
@@ -60,6 +60,10 @@ Task<bool> MayBeNewerThanItsRecord(Healer& healer, const Census& census, OwnerId
     co_return false;
   }
   co_return co_await healer.coordinator.catalog.owners.IsRestored(owner);
+}
+
+MetaTransaction::Put ClearedEntry(const std::set<std::string>& workers) {
+  return {keys::Of(keys::kCleared), nlohmann::json(workers).dump()};
 }
 
 Task<> ClearAllWorkers(CoordinatorContext& coordinator) {

@@ -12,6 +12,9 @@
 
 namespace eshuf {
 
+// Says that the workers with these ids hold nothing newer than the backup.
+MetaTransaction::Put ClearedEntry(const std::set<std::string>& workers);
+
 // True of orphans, and of what was under way at the backup, which may have been finished since.
 Task<bool> MayBeNewerThanItsRecord(Healer& healer, const Census& census, OwnerId owner);
 
