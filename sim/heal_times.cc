@@ -7,6 +7,7 @@
 #include <string>
 #include <utility>
 
+#include "cluster/coordinator/membership/absence_timing.h"
 #include "runtime/base/bytes.h"
 #include "sim/beds.h"
 #include "sim/cluster.h"
@@ -59,7 +60,10 @@ class HealTimes {
     }
     const Instant lost = host.Now();
     const uint64_t before = BytesWritten();
-    while (BytesWritten() < before + lost_bytes / 100) co_await host.Sleep(10ms);
+    co_await host.Sleep(kHealingGrace - 1s);
+    const uint64_t at_once = BytesWritten() - before;
+    fmt::print("{} of last copies waited for no grace.\n", FormatSize(at_once));
+    while (BytesWritten() < before + at_once + lost_bytes / 100) co_await host.Sleep(10ms);
     const Instant began = host.Now();
     while (BytesWritten() < before + lost_bytes) {
       co_await host.Sleep(10ms);
@@ -67,7 +71,7 @@ class HealTimes {
     }
     const Instant copied = host.Now();
     while (!co_await IsHealed()) co_await host.Sleep(10ms);
-    Print(Seconds(began - lost), Seconds(copied - began), lost_bytes);
+    Print(Seconds(began - lost), Seconds(copied - began), lost_bytes - at_once);
     fmt::print("All was listed {:.1f} s after the loss.\n", Seconds(host.Now() - lost));
     world_->Stop();
   }

@@ -47,15 +47,12 @@ Task<> DrainWatch::Update() {
   const std::optional<HealerTerm> term = co_await ReadHealerTerm(coordinator_->catalog.meta);
   const std::optional<Situation> situation = SituationOf(term, roster);
   // A drain that is over is checked again whenever the workers change, and stays over meanwhile.
-  const auto is_over = [&](const DrainState& state) {
-    return state.waits_for.empty() && state.checked_in == situation;
-  };
-  std::set<WorkerId> open;
-  std::map<std::string, std::optional<Situation>> own_situations;
+  std::set<WorkerId> workers;
+  std::map<std::string, std::optional<Situation>> open;  // Each with its own situation.
   for (const auto& [id, state] : states_) {
-    if (is_over(state)) continue;
-    open.emplace(ParseId(id).value_or(0));
-    own_situations[id] = SituationOfDrain(term, roster, id);
+    if (state.waits_for.empty() && state.checked_in == situation) continue;
+    workers.emplace(ParseId(id).value_or(0));
+    open[id] = SituationOfDrain(term, roster, id);
   }
   if (open.empty()) co_return;
   co_await coordinator_->host.Sleep(kDrainNewsAgeMax);
@@ -63,9 +60,9 @@ Task<> DrainWatch::Update() {
   const Instant checked_from = coordinator_->host.Now();
   // A join copies the holders of parts, drained or not, so the parts must be clear before it
   // begins.
-  const Dependence before = co_await check_(open);
+  const Dependence before = co_await check_(workers);
   const Writers writers = co_await ListWriters();
-  const Dependence dependence = co_await check_(open);
+  const Dependence dependence = co_await check_(workers);
   // After the checks, which may have copied such data to workers that had none.
   const std::set<std::string> in_doubt = co_await newer_data_->Update();
   const bool metadata_is_lost = co_await AwaitsRestore();
@@ -76,10 +73,10 @@ Task<> DrainWatch::Update() {
   const bool only_one_leaves =
       roster.MachinesStaying() > 0 && roster.MachinesStaying() + 1 == roster.MachinesInAll();
 
-  for (auto& [id, state] : states_) {
-    if (is_over(state)) continue;
+  for (const auto& [id, own_situation] : open) {
+    DrainState& state = states_.at(id);
     state.checked_in = situation;
-    state.situation = own_situations.at(id);
+    state.situation = own_situation;
     const bool is_notice = state.revision < 0;
     state.waits_for = metadata_is_lost ? kRestore : WhyNeeded(id, is_notice, dependence);
     if (state.waits_for.empty()) state.waits_for = WhyNeeded(id, is_notice, before);

@@ -326,6 +326,10 @@ Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency 
 
   order->destination = destination;
   roster.disks().Charge(destination->id(), cargo.bytes);
+  co_return co_await Begin(std::move(order), KeyOf(cargo), batch);
+}
+
+Task<bool> Copier::Begin(std::unique_ptr<Order> order, CargoKey key, CopyBatch* batch) {
   if (batch == nullptr) co_return co_await Carry(std::move(order));
   if (batch->rest_ == CopyBatch::Rest::kAwaited) {
     ++batch->under_way_;
@@ -333,14 +337,14 @@ Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency 
     --batch->under_way_;
     co_return made;
   }
-  const auto copy = ongoing_[KeyOf(cargo)] = std::make_shared<Ongoing>();
-  copy->destination = destination;
-  copy->incarnation = destination->heartbeat.incarnation();
-  copy->may_dawdle = patience == 0;
+  const auto copy = ongoing_[key] = std::make_shared<Ongoing>();
+  copy->destination = order->destination;
+  copy->incarnation = order->destination->heartbeat.incarnation();
+  copy->may_dawdle = order->patience == 0;
   const Priority priority =
-      urgency <= Urgency::kLastCopy ? Priority::kInteractive : fleet_.host.priority();
+      order->urgency <= Urgency::kLastCopy ? Priority::kInteractive : fleet_.host.priority();
   carriers_.Spawn(AtPriority(fleet_.host, priority, CarryOn(std::move(order), copy)));
-  co_return co_await Await(KeyOf(cargo));
+  co_return co_await Await(key);
 }
 
 Task<bool> Copier::Carry(std::unique_ptr<Order> order) {

@@ -166,6 +166,7 @@ class Copier {
   Task<bool> Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency urgency,
                       std::function<const Member*()> choose, CopyBatch* batch, int patience = 0,
                       bool is_retry = false);
+  Task<bool> Begin(std::unique_ptr<Order> order, CargoKey key, CopyBatch* batch);
   Task<bool> Carry(std::unique_ptr<Order> order);
   Task<> CarryOn(std::unique_ptr<Order> order, std::shared_ptr<Ongoing> copy);
   Task<bool> Await(CargoKey key);

@@ -11,6 +11,27 @@ namespace {
 // No excuse leaves a blob with fewer live copies.
 constexpr size_t kLiveCopiesMin = 2;
 
+// Whether no copy is made in the place of an absent holder, given the `copies` counted so far.
+bool IsAwaited(const CopyHolder& holder, std::span<const CopyHolder> holders, const Copies& copies,
+               CopyCounts counts) {
+  // A worker that is being drained may have only seconds left.
+  const auto leaves = [](const CopyHolder& one) {
+    return one.drains && one.state == CopyHolder::kHasIt;
+  };
+  if (std::ranges::any_of(holders, leaves)) return false;
+  if (counts.irreplaceable && counts.losses_pile_up && copies.readable() && !holder.is_heard &&
+      holder.excuse != CopyHolder::kMaintained) {
+    return false;
+  }
+  if (holder.state == CopyHolder::kRestarting) return !holder.drains || !copies.readable();
+  if (holder.excuse == CopyHolder::kJobsRun) return copies.good.size() >= kLiveCopiesMin;
+  // A drain ends only once all copies are live, so it would wait for the maintenance to end.
+  const bool moves = !copies.other.empty() || std::ranges::any_of(holders, &CopyHolder::drains);
+  if (holder.excuse == CopyHolder::kNone || copies.good.empty() || moves) return false;
+  return copies.good.size() >= kLiveCopiesMin ||
+         copies.away.size() + kLiveCopiesMin < counts.possible;
+}
+
 }  // namespace
 
 std::vector<WorkerId> Copies::Readable() const {
@@ -44,25 +65,9 @@ Copies CountCopies(std::span<const CopyHolder> holders, CopyCounts counts) {
   // So that the order of the list makes no difference.
   std::ranges::sort(absent, {},
                     [](const CopyHolder* one) { return std::pair(one->state, one->id); });
-  // A drain ends only once all copies are live, so it would wait for the maintenance to end.
-  const bool moves = !copies.other.empty() || std::ranges::any_of(holders, &CopyHolder::drains);
-  // A worker that is being drained may have only seconds left.
-  const bool hurries = std::ranges::any_of(
-      holders, [](const CopyHolder& one) { return one.drains && one.state == CopyHolder::kHasIt; });
-  const auto is_awaited = [&](const CopyHolder& holder) {
-    if (hurries) return false;
-    if (counts.irreplaceable && counts.losses_pile_up && copies.readable() && !holder.is_heard &&
-        holder.excuse != CopyHolder::kMaintained) {
-      return false;
-    }
-    if (holder.state == CopyHolder::kRestarting) return !holder.drains || !copies.readable();
-    if (holder.excuse == CopyHolder::kJobsRun) return copies.good.size() >= kLiveCopiesMin;
-    if (holder.excuse == CopyHolder::kNone || copies.good.empty() || moves) return false;
-    return copies.good.size() >= kLiveCopiesMin ||
-           copies.away.size() + kLiveCopiesMin < counts.possible;
-  };
   for (const CopyHolder* const holder : absent) {
-    const bool is_away = is_awaited(*holder) && machines.insert(holder->machine).second;
+    const bool is_away =
+        IsAwaited(*holder, holders, copies, counts) && machines.insert(holder->machine).second;
     (is_away ? copies.away : copies.gone).push_back(holder->id);
     if (is_away && holder->is_heard) ++copies.away_but_heard;
   }
