@@ -1,6 +1,7 @@
 // Machines keep coming and going. `churn_sweep` tries many more rates.
 #include "sim/churn.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cstdint>
@@ -34,6 +35,15 @@ TEST(Churn, NoticesEveryTwoSecondsLoseNoneOfManyDatasets) {
 }
 
 TEST(Churn, ALossEveryTenSecondsLosesNothing) { ExpectNoLoss({.loss_gap = 10s}); }
+
+// Expected to fail, see journal/no-quiet-moment.md.
+TEST(OpenBug, ALossEveryFiveSecondsLosesNothing) {
+  size_t lost = 0;
+  for (uint64_t seed = 1; seed <= 40 && lost == 0; ++seed) {
+    lost = PlayChurn({.loss_gap = 5s, .seed = seed}).blocks_lost;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0), "lost");
+}
 
 TEST(Churn, NoticesBesideLossesLoseNothing) {
   ExpectNoLoss({.notice_gap = 5s, .loss_gap = 11s, .length = 90s});
