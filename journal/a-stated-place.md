@@ -40,6 +40,7 @@ A prefetcher in the trainer's own thread behind `follow` still cannot be seen. O
 | finding | outcome |
 |---|---|
 | A dataset of one's own around `Batches.read()` or an `EpochLoader`, under Hugging Face's `Trainer` on two ranks, lost half of the records. Accelerate reads only rank 0's slices, and shares them out | Refused while Accelerate lists a stream as being read. It never unlists a loop that was left, so only a process's first loops are checked. A spawned loader worker has no such list |
+| Each loader worker of such a dataset gave all batches | `read()` without a start is refused in one of several workers |
 | A plain loop under Fabric's wrapper ended short at a caught error, which 0.5.0 had patched | The error is no `Exception` there. Refusing the wrapper would break every program that never catches one, and the loader sees the same calls from `Trainer.validate`, which never reads on |
 | With a prefetcher over `steps`, Accelerate was told of the last batch when that was read, so `accumulate` stepped early, by as much as each rank's thread was ahead | `steps` tells Accelerate nothing |
 | Prefetching threads could give the ranks epochs of different lengths, if each rank had opened both | `take` compares each pass. One count for all threads would refuse sound programs by chance, late in a run |
@@ -47,5 +48,5 @@ A prefetcher in the trainer's own thread behind `follow` still cannot be seen. O
 
 Two mistakes make the calls of a sound program, and stay open: a prefetcher in the same thread behind `follow`, and threads without a bookmark that each read another epoch.
 
-These held: the tutorial, also from a checkpoint of 0.5.0's example, with the same final weights; and 400 random runs under Lightning on one rank, each stopped or failed up to three times,
+These held: the reading benchmarks; the tutorial, also from a checkpoint of 0.5.0's example, with the same final weights; and 400 random runs under Lightning on one rank, each stopped or failed up to three times,
 over three modes of `CombinedLoader`, looks, accumulation, limits, validation within an epoch and reloads.

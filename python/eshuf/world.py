@@ -52,6 +52,12 @@ def members_of(group: object) -> list[int]:
     return list(sys.modules["torch.distributed"].get_process_group_ranks(group))
 
 
+def loader_workers() -> int:
+    """Of the loader whose worker this process is, or 0. It does not import PyTorch."""
+    data = sys.modules.get("torch.utils.data")
+    return int(worker.num_workers) if data and (worker := data.get_worker_info()) else 0
+
+
 def jax_processes() -> int:
     """It does not import JAX. `process_count` starts JAX's backends, after which the program could
     no longer initialize jax.distributed, so it is asked only after that."""

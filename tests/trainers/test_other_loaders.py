@@ -67,6 +67,14 @@ def test_other_loaders_are_refused_under_accelerate(epochs):
         next(iter(accelerate.Accelerator(cpu=True).prepare(loader)))
 
 
+def test_the_workers_of_a_wrapper_do_not_each_read_all_batches(epochs):
+    batches = loader_of(epochs[0]).batches
+    with pytest.raises(RuntimeError, match="the same batches"):
+        next(iter(DataLoader(Wrapper(batches.read), None, num_workers=2)))
+    own = Wrapper(lambda: batches.read(SIZE * torch.utils.data.get_worker_info().id, 2))
+    assert [*DataLoader(own, None, num_workers=2)] == [*batches.read()]
+
+
 def read_as_a_rank(epochs, _to):
     for name in LIGHTNING:
         sys.modules.pop(name, None)

@@ -13,6 +13,7 @@ from eshuf.world import (
     Rank,
     jax_processes,
     lacks_store,
+    loader_workers,
     members_of,
     place_in_environment,
     place_in_process_group,
@@ -150,11 +151,21 @@ class Batches:
             raise ValueError(f"{place.consumed} is no position in {len(self.epoch)} records")
         return place.consumed
 
-    def read(self, consumed: int = 0, every: int = 1) -> Iterator[Batch]:
-        """This rank's slice of the global batch at `consumed`, and of every `every`-th after it."""
-        return NeverShort(
-            self._compared(consumed) if every == 1 else self.read_alone(consumed, every)
-        )
+    def read(self, consumed: int | None = None, every: int = 1) -> Iterator[Batch]:
+        """This rank's slice of the global batch at `consumed`, and of every `every`-th after it.
+
+        `consumed` defaults to 0, except in one of several loader workers.
+        """
+        return NeverShort(self._read(consumed, every))
+
+    def _read(self, consumed: int | None, every: int) -> Iterator[Batch]:
+        if consumed is None and loader_workers() > 1:
+            raise RuntimeError(
+                "each loader worker would give the same batches: use an EpochLoader. If you "
+                "divide them among the workers yourself, say where to begin, as in read(0)"
+            )
+        start = consumed or 0
+        yield from self._compared(start) if every == 1 else self.read_alone(start, every)
 
     def placed(self, start: int, **_: bool) -> Iterator[tuple[int, Batch]]:
         """For a `Bookmark`: the batches after `start` records, each with the position after it."""
