@@ -40,13 +40,12 @@ def test_an_export_ends_with_the_access_that_began_it(start_cluster, tmp_path, w
     answer = other.request("POST", f"/v1/jobs/{job}/export", {"path": str(out)})
     assert json.loads(answer.body)["state"] == "running"
     [token] = cluster.json("team", "tokens", "other")["tokens"]
-    # A withdrawal holds at once, but is not confirmed while the only worker cannot record it.
-    caller, path, status = {
-        "token": (cluster, f"/v1/teams/other/tokens/{token['token_id']}", 503),
-        "share": (owner, f"/v1/jobs/{job}/shares/other", 503),
-        "job": (owner, f"/v1/jobs/{job}", 200),
+    caller, path = {
+        "token": (cluster, f"/v1/teams/other/tokens/{token['token_id']}"),
+        "share": (owner, f"/v1/jobs/{job}/shares/other"),
+        "job": (owner, f"/v1/jobs/{job}"),
     }[withdrawn]
-    assert caller.request("DELETE", path).status == status
+    assert caller.request("DELETE", path).status == 200
     wait_until(lambda: logged(cluster.folder, "export_ended"), "the export has ended")
     cause = {"token": "is revoked", "share": "was unshared", "job": "no job"}[withdrawn]
     log = (cluster.folder / "logs" / "coordinator-0.log").read_text()

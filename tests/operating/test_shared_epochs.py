@@ -89,7 +89,7 @@ def test_a_withdrawal_ends_the_jobs_that_have_not_committed(start_cluster, tmp_p
         ("DELETE", f"/v1/teams/owner/tokens/{replaced['token_id']}?keep_made=1"),
         ("PATCH", "/v1/teams/owner", {"roots": []}),
     ]:
-        assert cluster.request(*request).status == (200 if state == "queued" else 503)
+        assert cluster.request(*request).status == 200
     owner.run("share", "dataset", "text", "other")
     for job, cause in causes.items():
         assert re.search(cause, cluster.fail("wait", job))
