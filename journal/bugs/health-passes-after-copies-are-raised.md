@@ -15,5 +15,5 @@ At first it held only the flag's number. A developer (a model) saw that `undrain
 
 **Cost.** While the hosts have different numbers, `health` fails on those with more than the healer's.
 
-**Open.** A later tester (a model) saw `health` pass for 0.6 s after an `undrain` that adds a rack, while no further copy is owed. The report would have to hold the number of racks too.
-That was found too near the release to be tried. `test_health_fails_once_an_undrain_calls_for_more_racks` is expected to fail.
+**Racks.** In 0.5.0, `health` still passed for 0.6 s after an `undrain` that added a rack while no further copy was owed. The report now holds the number of racks too.
+See `test_health_fails_once_an_undrain_calls_for_more_racks`.

@@ -62,3 +62,18 @@ def test_blocks_span_the_racks_and_health_names_metadata_hosts_that_do_not(nodes
         racks[block.name].add(block.parents[3].name[0])
     assert len(racks) > 20
     assert all(found == set(RACKS) for found in racks.values())
+
+
+def test_health_fails_once_an_undrain_calls_for_more_racks(make_nodes, tmp_path):
+    nodes = make_nodes(1)
+    for index in range(5):
+        place = f"--machine=m{index}", f"--rack=r{index // 2}"
+        nodes.launch(index, "--listen", nodes.host(index), *place)
+    nodes.await_workers(5)
+    [last] = [one["name"] for one in nodes.json("workers")["workers"] if one["rack"] == "r2"]
+    nodes.run("drain", last, "--wait")
+    nodes.run("dataset", "add", "data", "-", input=b"record\n")
+    wait_until(lambda: nodes.attempt("health").returncode == 0, "two racks are enough")
+    nodes.run("undrain", last)
+    passes = nodes.attempt("health").returncode == 0
+    assert not passes or any(tmp_path.glob("n4/worker-*/blobs/*/block-0*"))

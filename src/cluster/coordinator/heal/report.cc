@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/replicas/room_for_copies.h"
 #include "cluster/protocol/worker_state.h"
 #include "records/order/digest.h"
 
@@ -54,7 +55,8 @@ std::string EncodeReport(const HealingReport& report) {
   stored["version"] = 2;
   stored["term"] = HashToJson(report.term);
   stored["situation"] = HashToJson(report.situation);
-  stored["copies"] = report.copies;
+  stored["copies"] = report.owed.copies;
+  stored["racks"] = report.owed.racks;
   stored["dispensable"] = nlohmann::json::array();
   for (const WorkerId worker : report.dispensable) stored["dispensable"].push_back(IdText(worker));
   stored["drains"] = nlohmann::json::object();
@@ -71,7 +73,7 @@ HealingReport DecodeReport(const std::string& text) {
   const nlohmann::json stored = nlohmann::json::parse(text);
   HealingReport report{.term = HashIn<HealerTerm>(stored, "term"),
                        .situation = HashIn<Situation>(stored, "situation"),
-                       .copies = stored.value("copies", 0U),
+                       .owed = {stored.value("copies", 0U), stored.value("racks", 0U)},
                        .troubled = stored.value("troubled", std::vector<std::string>()),
                        .damaged = stored.value("damaged", std::set<std::string>())};
   ForEachCount(report,
@@ -127,6 +129,11 @@ std::optional<Situation> SituationOfDrain(std::optional<HealerTerm> term, const 
   return InTerm(term, worker == nullptr ? 0 : HashOfWorker(*worker));
 }
 
+CopySpread SpreadOwed(const Roster& roster, uint32_t copies) {
+  const uint32_t owed = roster.CopiesOwed(copies);
+  return {.copies = owed, .racks = std::min<uint32_t>(owed, RoomInRacks(roster).size())};
+}
+
 uint64_t HashOfWorkers(const Roster& roster) {
   uint64_t sum = 0;
   for (const auto& [id, member] : roster.members()) sum += HashOfWorker(member);
@@ -171,8 +178,9 @@ Task<HealingStatus> ReadReport(MetaStore& meta, const Roster& roster, uint32_t c
   const std::map<std::string, Drain> drains = co_await ListDrains(meta, roster);
   const std::optional<HealerTerm> term = co_await ReadHealerTerm(meta);
   if (!term || report.term != term) report.dispensable.clear();
-  status.current = term && report.situation == SituationOf(term, roster) &&
-                   report.copies >= roster.CopiesOwed(copies);
+  const CopySpread owed = SpreadOwed(roster, copies);
+  status.current =
+      term && report.situation == SituationOf(term, roster) && owed.AtMost(report.owed) == owed;
   if (!status.current) {
     if (!roster.HearsMost()) {
       throw Error(ErrorKind::kUnavailable, "too few workers are heard to tell which copies exist");

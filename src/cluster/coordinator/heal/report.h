@@ -1,6 +1,7 @@
 // What the healer has found, kept in the metadata store so that any coordinator can tell it.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <nlohmann/json_fwd.hpp>
@@ -66,10 +67,24 @@ struct DrainState {
 
 using DrainStates = std::map<std::string, DrainState>;  // As ListDrains.
 
+// What each block of a dataset is owed. It can rise while the situation stays, as by an `undrain`.
+struct CopySpread {
+  uint32_t copies = 0;
+  uint32_t racks = 0;
+
+  [[nodiscard]] CopySpread AtMost(CopySpread other) const {
+    return {.copies = std::min(copies, other.copies), .racks = std::min(racks, other.racks)};
+  }
+  bool operator==(const CopySpread&) const = default;
+};
+
+// Datasets are to have `copies`, if there are enough machines.
+CopySpread SpreadOwed(const Roster& roster, uint32_t copies);
+
 struct HealingReport {
   std::optional<HealerTerm> term;
   std::optional<Situation> situation;  // The latest in which everything has been checked.
-  uint32_t copies = 0;                 // That datasets were then owed.
+  CopySpread owed;                     // To datasets at that time.
   uint64_t checked = 0;
   uint64_t to_check = 0;
   Shortfall left;
@@ -91,7 +106,7 @@ struct HealingStatus {
   // If it is not current, everything is `to_check`. Nobody is `dispensable` by an earlier healer.
   HealingReport report;
 
-  // The report was made in the situation that this coordinator sees, and for the copies now owed.
+  // The report was made in the situation that this coordinator sees, and for what is now owed.
   bool current = false;
   std::map<std::string, Drain> drains;  // As ListDrains.
 };

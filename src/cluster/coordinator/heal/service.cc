@@ -324,8 +324,8 @@ class Rounds {
   Task<> FollowSituation() {
     const std::optional<HealerTerm> term = co_await ReadHealerTerm(*meta_);
     const std::optional<Situation> situation = SituationOf(term, *roster_);
-    const uint32_t owed = roster_->CopiesOwed(coordinator_->options.DocumentCopies());
-    checked_for_ = std::min(checked_for_, owed);
+    const CopySpread owed = SpreadOwed(*roster_, coordinator_->options.DocumentCopies());
+    checked_for_ = checked_for_.AtMost(owed);
     if (!situation || (situation == checked_in_ && owed == checked_for_)) co_return;
     checked_in_.reset();
     co_await Refresh(term);
@@ -402,7 +402,7 @@ class Rounds {
     const Instant now = host_->Now();
     HealingReport report{.term = term_,
                          .situation = checked_in_,
-                         .copies = checked_for_,
+                         .owed = checked_for_,
                          .to_check = agenda_->looks_due() + healer_.rereading.size(),
                          .bytes_copied = healer_.copier.bytes_copied(),
                          .drains = drains_.states(),
@@ -461,7 +461,7 @@ class Rounds {
   FleetState holders_state_;        // That the agenda has been told of.
   std::optional<HealerTerm> term_;  // In which the holdings have been listed.
   std::optional<Situation> checked_in_;
-  uint32_t checked_for_ = 0;  // Copies that datasets are owed.
+  CopySpread checked_for_;
   TaskGroup rebuilds_{*host_};
 };
 
