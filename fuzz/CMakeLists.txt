@@ -1,6 +1,7 @@
 # libFuzzer targets; see fuzz/run and fuzz/explore.
 add_custom_target(fuzzers)
-foreach(name api cluster document folder frames http input listing mixture snappy weave worker)
+foreach(name api cluster document fields folder frames http input listing mixture snappy weave
+             worker)
   add_executable(fuzz_${name} EXCLUDE_FROM_ALL ${name}.cc)
   target_compile_options(fuzz_${name} PRIVATE -fsanitize=fuzzer)
   target_link_options(fuzz_${name} PRIVATE -fsanitize=fuzzer)

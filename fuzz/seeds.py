@@ -57,6 +57,13 @@ CLUSTER = [
         for more in (b"", b"&numbers=1", b"&band=0,40,0,4")
     ),
 ]
+FIELDS = [
+    rb'{"text": "a\n\"", "meta": {"id": [1.5e3, null, true]}, "id": "\u00e9\ud83d\ude00"}',
+    rb'{"score": NaN, "half": "\ud83d", "low": -Infinity, "\u0069d": -9223372036854775808}',
+    b'{"id": 18446744073709551615}',
+    b"\x40\x06\x00\n\x01abcd\x03\x01x\x02\x01\x03\x01y\x01z\x00\x01\x03key",
+    b"\x80\n\x01\xff\xff\xff\xff\xff\xff\xff\xff",
+]
 KEYS = [
     ["a.txt", "a.txt.bak", "a (1).txt", "backup/a.txt"],
     ["train-00000-of-00002.jsonl", "train-00001-of-00003-0123456789abcdef.jsonl", "test.jsonl"],
@@ -170,6 +177,7 @@ def main() -> None:
     seeds["cluster"] = [*CLUSTER, b'POST /v1/jobs?wait=5 {"recipe":%b}' % recipe()]
     seeds["listing"] = [listing(keys) for keys in KEYS]
     seeds["mixture"] = [recipe() + b"\n--\na:3\r\nb/c:d:17\n--\n\x0a\x07\x0a\x01a\x12\x02\x01\x05"]
+    seeds["fields"] = FIELDS
     seeds["document"] = stored_documents()
     seeds["snappy"] = [data for _, data in files()]
     for name, data in files():

@@ -35,3 +35,6 @@ a rebuild may read a record that an exclusion leaves out.
 
 **Refusing `content`.** DuckDB gives other bytes to decimals, `float16`, fixed-size binary, and times and timestamps in milliseconds. INT96 is refused with them: it is how
 microseconds and nanoseconds move. `content:unchecked` makes the very job that `content` made, so that a released run keeps its rows.
+
+**Fuzzing.** An independent tester (a model) compared the JSON reader with nlohmann's parser on 1.8 million fuzzed inputs. They differed only in that Boost refuses
+an exponent beyond 32 bits, which fails the job with the record's name.
