@@ -56,6 +56,14 @@ def test_a_path_that_held_other_data_is_not_shared(lab):
     assert len(lab.client.submit(["a", "b"], seed=1).wait()) == 2
 
 
+def test_a_file_that_was_written_again_is_shared(lab):
+    for name in "a", "b":
+        write_records(lab.folder / "crawl/code.txt", CODE)
+        write_records(lab.folder / "crawl/web.txt", WEB)
+        lab.run("dataset", "add", name, "crawl")
+    assert "crawl/code.txt" in lab.team.fail("submit", "a", "b")
+
+
 def test_a_first_epoch_may_exclude_a_tenth_of_a_weighted_source(lab):
     lab.add(web=WEB, code=CODE)
     tenth, more = (lab.listing(("web", n) for n in range(count)) for count in (10, 11))

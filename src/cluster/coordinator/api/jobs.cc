@@ -202,7 +202,7 @@ class JobApi {
   }
 
   Task<HttpResponse> Preview(const Principal& caller, const nlohmann::json& body) {
-    const JobRequest request = co_await ReadJobRequest(*coordinator_, caller, body);
+    const JobRequest request = co_await ReadJobRequest(*coordinator_, shared_files_, caller, body);
     const nlohmann::json job = Describe(request.job);
     nlohmann::json preview = DescribeSources(request.job);
     for (const char* field :
@@ -231,7 +231,7 @@ class JobApi {
   }
 
   Task<std::optional<StoredJob>> FindOrCreate(const Principal& caller, const nlohmann::json& body) {
-    JobRequest request = co_await ReadJobRequest(*coordinator_, caller, body);
+    JobRequest request = co_await ReadJobRequest(*coordinator_, shared_files_, caller, body);
     if (std::optional<StoredJob> same = co_await jobs_->FindSame(request.job)) {
       co_return co_await AddSubmitter(caller, *std::move(same));
     }
@@ -468,6 +468,7 @@ class JobApi {
   Dispatcher* dispatcher_;
   std::map<std::string, Semaphore> quota_turns_;  // By team.
   CopyCheck copies_;
+  SharedFileCheck shared_files_{*coordinator_};
 
   // All ranks of a training run send the same requests, and share the work for them.
   std::set<std::string> submitted_;  // Hashes of requests, as are the next two's keys.

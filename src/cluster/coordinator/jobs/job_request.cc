@@ -16,7 +16,6 @@
 #include "cluster/coordinator/jobs/mix_fields.h"
 #include "cluster/coordinator/jobs/recipes.h"
 #include "cluster/coordinator/jobs/run_name.h"
-#include "cluster/coordinator/jobs/shared_files.h"
 #include "cluster/coordinator/jobs/stored_lists.h"
 #include "cluster/protocol/ids.h"
 #include "records/format/megatron_index.h"
@@ -327,8 +326,8 @@ Task<bool> HasEpochs(Jobs& jobs, const pb::JobRecord& next) {
 
 }  // namespace
 
-Task<JobRequest> ReadJobRequest(CoordinatorContext& coordinator, const Principal& caller,
-                                const nlohmann::json& body) {
+Task<JobRequest> ReadJobRequest(CoordinatorContext& coordinator, SharedFileCheck& shared_files,
+                                const Principal& caller, const nlohmann::json& body) {
   Draft draft = co_await ReadAndFind(coordinator.host, coordinator.catalog.datasets, caller, body);
   co_await AddStoredLists(coordinator, draft.job.team(), body, draft.mix);
   if (!body.value("after", nlohmann::json()).is_null())
@@ -350,7 +349,7 @@ Task<JobRequest> ReadJobRequest(CoordinatorContext& coordinator, const Principal
     complete();
   }
   // A job that exists is found even while the lists of its datasets' files cannot be read.
-  const Result<> compared = co_await Try(RefuseSharedFiles(coordinator, std::move(sets)));
+  const Result<> compared = co_await Try(shared_files.Check(std::move(sets)));
   if (compared.Is(ErrorKind::kUnavailable)) {
     if (co_await coordinator.catalog.jobs.FindSame(request.job)) co_return request;
   }

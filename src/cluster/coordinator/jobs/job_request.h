@@ -8,6 +8,7 @@
 #include "cluster/coordinator/catalog/datasets.h"
 #include "cluster/coordinator/catalog/records.h"
 #include "cluster/coordinator/context/context.h"
+#include "cluster/coordinator/jobs/shared_files.h"
 #include "records/order/consumed.h"
 #include "records/order/number_set.h"
 #include "runtime/base/task.h"
@@ -24,8 +25,8 @@ struct JobRequest {
 
 // Throws kInvalid, kNotFound for a dataset that the caller cannot see, and kConflict for one that
 // is not whole yet.
-Task<JobRequest> ReadJobRequest(CoordinatorContext& coordinator, const Principal& caller,
-                                const nlohmann::json& body);
+Task<JobRequest> ReadJobRequest(CoordinatorContext& coordinator, SharedFileCheck& shared_files,
+                                const Principal& caller, const nlohmann::json& body);
 
 // Its first step: the datasets that the body's names and patterns stand for.
 Task<std::vector<StoredDataset>> FindJobInputs(Host& host, Datasets& datasets,

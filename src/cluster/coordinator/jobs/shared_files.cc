@@ -8,18 +8,22 @@
 #include <utility>
 
 #include "cluster/coordinator/holdings/search.h"
+#include "cluster/protocol/ids.h"
 #include "records/s3/location.h"
+#include "runtime/base/crypto.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
 namespace {
 
 constexpr size_t kReadsAtOnce = 8;
+constexpr size_t kSetsRememberedMax = 10'000;
 
 struct Listed {
   std::string name;
   StoredDataset dataset;
   std::shared_ptr<const PackedDataset> document{};
+  std::vector<Digest> digests{};  // See DigestsAroundFiles. Empty until they are needed.
 };
 
 // Empty for a pipe, and for a relative path whose working folder was not recorded.
@@ -31,27 +35,64 @@ std::string FullPathOf(const pb::DatasetFile& file, const std::filesystem::path&
   return is_pipe || !path.starts_with('/') ? "" : path;
 }
 
-// A path may have held other data at each load, which only a file's identity shows. Files that
-// 0.5.0 or earlier loaded lack one, so those are compared by their paths and counts of records.
-void RefuseWithin(const std::vector<Listed>& set) {
-  struct Seen {
-    const Listed* in;
-    bool has_identity;
-  };
+// For each file, the digest of the blocks that hold its records. They may hold others too.
+std::vector<Digest> DigestsAroundFiles(const PackedDataset& document) {
+  std::vector<Digest> digests;
+  size_t block = 0;
+  uint64_t offset = 0;  // Of the file's first record, from the start of that block.
+  for (const pb::DatasetFile& file : document.rest().files()) {
+    while (block < document.size() && offset >= document.facts(block).decoded.records) {
+      offset -= document.facts(block++).decoded.records;
+    }
+    offset += file.records();
+    Digest& digest = digests.emplace_back();
+    for (size_t next = block; next < document.size() && digest.records < offset; ++next) {
+      digest.Append(document.facts(next).decoded);
+    }
+  }
+  return digests;
+}
+
+struct Loaded {
+  Listed* in;
+  int index;
+
+  [[nodiscard]] const pb::DatasetFile& file() const { return in->document->rest().files(index); }
+
+  [[nodiscard]] const Digest& around() const {
+    if (in->digests.empty()) in->digests = DigestsAroundFiles(*in->document);
+    return in->digests[index];
+  }
+
+  [[nodiscard]] bool fills_its_blocks() const { return around().records == file().records(); }
+};
+
+// For two loads of one path with equal counts of records and no common identity. The path may have
+// held other data, or the same data written again. If neither the digests nor the identities show
+// a difference, as for small files that 0.5.0 or earlier loaded, the file counts as the same.
+bool IsSameFile(const Loaded& one, const Loaded& other) {
+  if (one.around() == other.around()) return true;
+  if (one.fills_its_blocks() && other.fills_its_blocks()) return false;
+  return one.file().identity() == 0 || other.file().identity() == 0;
+}
+
+void RefuseWithin(std::vector<Listed>& set) {
   std::unordered_map<uint64_t, const Listed*> by_identity;
-  std::unordered_map<size_t, Seen> by_path;  // By a hash, since there may be millions.
-  for (const Listed& listed : set) {
+  std::unordered_multimap<size_t, Loaded> by_path;  // By a hash, since there may be millions.
+  for (Listed& listed : set) {
     std::filesystem::path folder;
-    for (const pb::DatasetFile& file : listed.document->rest().files()) {
+    for (int index = 0; const pb::DatasetFile& file : listed.document->rest().files()) {
+      const Loaded loaded{.in = &listed, .index = index++};
       if (!file.working_folder().empty()) folder = file.working_folder();
       const std::string path = FullPathOf(file, folder);
       if (path.empty() || file.records() == 0) continue;
-      const bool has_identity = file.identity() != 0;
+      const Listed* first = &listed;
+      if (file.identity() != 0) first = by_identity.emplace(file.identity(), first).first->second;
       const size_t key = std::hash<std::string>()(fmt::format("{}:{}", file.records(), path));
-      const Seen& seen = by_path.try_emplace(key, &listed, has_identity).first->second;
-      const Listed* first =
-          has_identity ? by_identity.try_emplace(file.identity(), &listed).first->second : &listed;
-      if (first == &listed && !(has_identity && seen.has_identity)) first = seen.in;
+      for (auto [at, end] = by_path.equal_range(key); at != end && first == &listed; ++at) {
+        if (at->second.in != &listed && IsSameFile(at->second, loaded)) first = at->second.in;
+      }
+      by_path.emplace(key, loaded);
       if (first == &listed) continue;
       throw Error(ErrorKind::kInvalid,
                   "datasets {} and {} were both loaded from {}, so its records would come twice. "
@@ -62,13 +103,19 @@ void RefuseWithin(const std::vector<Listed>& set) {
   }
 }
 
+std::string HashOfIds(const std::vector<Listed>& set) {
+  std::string ids;
+  for (const Listed& listed : set) ids += IdText(listed.dataset->id());
+  return Sha256(ids);
+}
+
 Task<> ReadDocument(CoordinatorContext& coordinator, Listed& listed) {
   listed.document = co_await OrUnavailable(FindDocument(coordinator, listed.dataset));
 }
 
 }  // namespace
 
-Task<> RefuseSharedFiles(CoordinatorContext& coordinator, std::vector<DatasetInSet> datasets) {
+Task<> SharedFileCheck::Check(std::vector<DatasetInSet> datasets) {
   std::map<size_t, std::vector<Listed>> sets;
   std::set<std::pair<size_t, uint64_t>> given;
   for (DatasetInSet& each : datasets) {
@@ -77,10 +124,13 @@ Task<> RefuseSharedFiles(CoordinatorContext& coordinator, std::vector<DatasetInS
   }
   for (auto& numbered : sets) {
     std::vector<Listed>& set = numbered.second;
-    if (set.size() == 1) continue;
-    co_await ForEach(coordinator.host, set.size(), kReadsAtOnce,
-                     [&](size_t index) { return ReadDocument(coordinator, set[index]); });
-    co_await coordinator.host.Offload([&] { RefuseWithin(set); });
+    const std::string ids = HashOfIds(set);
+    if (set.size() == 1 || passed_.contains(ids)) continue;
+    co_await ForEach(coordinator_->host, set.size(), kReadsAtOnce,
+                     [&](size_t index) { return ReadDocument(*coordinator_, set[index]); });
+    co_await coordinator_->host.Offload([&] { RefuseWithin(set); });
+    if (passed_.size() == kSetsRememberedMax) passed_.clear();
+    passed_.insert(ids);
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,8 +18,18 @@ struct DatasetInSet {
   size_t set = 0;  // Datasets of different sets may share files.
 };
 
-// Throws kInvalid, naming the file, if two datasets of one set share one. A dataset that is given
-// again is a repeat. Throws kUnavailable if a list of files is needed and cannot be read.
-Task<> RefuseSharedFiles(CoordinatorContext& coordinator, std::vector<DatasetInSet> datasets);
+// A run asks for the same datasets in each epoch, so this remembers the sets that have passed.
+class SharedFileCheck {
+ public:
+  explicit SharedFileCheck(CoordinatorContext& coordinator) : coordinator_(&coordinator) {}
+
+  // Throws kInvalid, naming the file, if two datasets of one set share one. A dataset that is given
+  // again is a repeat. Throws kUnavailable if a list of files is needed and cannot be read.
+  Task<> Check(std::vector<DatasetInSet> datasets);
+
+ private:
+  CoordinatorContext* coordinator_;
+  std::set<std::string> passed_;  // Hashes of the datasets' ids.
+};
 
 }  // namespace eshuf
