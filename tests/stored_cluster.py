@@ -64,9 +64,13 @@ NOISE_REPEAT = 800
 NUMBERS = [b"%d\n" % number for number in range(24_000)]
 EXCLUDED = range(0, len(NUMBERS), 2)  # Too many for a manifest.
 STOP = 100
-KEYED = [
-    b'{"text": "%s", "id": %d}\n' % (b"z" * (n % 50), n) for n in range(400)
-]  # From format 7 on.
+
+# From format 7 on.
+KEYED = [b'{"text": "%s", "id": %d}\n' % (b"z" * (n % 50), n) for n in range(400)]
+KEPT_RUNS = {
+    "named": ["--seed=stored", "--repeat=0.5", "--keep-last=1", "--run=main"],
+    "unnamed": ["--seed=stored", "--repeat=0.5", "--keep-last=1"],
+}
 
 
 @contextlib.contextmanager
@@ -253,11 +257,14 @@ def fill_with_runs(cluster, folder):
     )
     cluster.run("dataset", "add", "keyed", write_records(folder / "keyed.jsonl", KEYED))
     names["keyed"] = cluster.shuffle("keyed", seed, "--holdout=0.2", "--holdout-by=column:id")
+    for run, flags in KEPT_RUNS.items():
+        names[run] = cluster.shuffle("documents", *flags)
     for job in names.values():
         cluster.run("wait", job, "--all-copies")
     (folder / "recipe.json").write_bytes(cluster.run("recipe", names["short"]))
+    cluster.run("get", names["named"], "-o", folder / "half")
     cluster.run("backup", folder / "backup.json")
-    return names, ["backup.json", "recipe.json"]
+    return names, ["backup.json", "recipe.json", "half"]
 
 
 def labelled(labels, long):

@@ -5,7 +5,40 @@ import shutil
 import mix_reference
 import pytest
 
-from stored_cluster import DOCUMENTS, EXCLUDED, FOLDER, KEYED, NOISE, NOISE_REPEAT, NUMBERS, STOP
+from harness import wait_until, write_records
+from stored_cluster import (
+    DOCUMENTS,
+    EXCLUDED,
+    FOLDER,
+    FROM_SOURCES,
+    KEPT_RUNS,
+    KEYED,
+    NOISE,
+    NOISE_REPEAT,
+    NUMBERS,
+    SOURCES,
+    STOP,
+    TOKENS,
+)
+
+
+def assert_named_runs_go_on(cluster, folder):
+    def exists(job):
+        return cluster.request("GET", f"/v1/jobs/{job}").status != 404
+
+    for run, flags in KEPT_RUNS.items():
+        stored_job = cluster.names[run]
+        assert exists(stored_job)
+        assert cluster.shuffle("documents", *flags) == stored_job
+        cluster.shuffle("documents", *flags, "--epoch=1")
+        wait_until(lambda job=stored_job: not exists(job), "the stored epoch is removed")
+
+    source = write_records(folder / "documents", DOCUMENTS)
+    after = "shuffle", source, "--seed=stored", "--epoch=1", "--after", folder / "half", "-o"
+    cluster.run(*after, folder / "rest")
+    taken = (folder / "half/shard-00000.txt").read_bytes().splitlines(keepends=True)
+    write_records(source, [x if x in taken else x.upper() for x in DOCUMENTS])
+    assert "not made of these inputs" in cluster.fail(*after, folder / "changed")
 
 
 @pytest.mark.parametrize("lost", ["nothing", "the metadata", "the segments"])
@@ -34,6 +67,8 @@ def test_a_stored_run_is_whole_and_goes_on(stored, lost, tmp_path):
     if "keyed" in names:
         keyed = mix_reference.mix([KEYED], "stored", holdout="0.2", holdout_by="column:id")
         assert_holds(names["keyed"], keyed)
+    if "named" in names:
+        assert_named_runs_go_on(stored, tmp_path)
     run = mix_reference.Run("stored")
     excluded = [(0, number) for number in EXCLUDED]
     assert_holds(names["first"], run.epoch([NUMBERS, DOCUMENTS], 0, excluded=excluded))
@@ -47,3 +82,13 @@ def test_a_stored_run_is_whole_and_goes_on(stored, lost, tmp_path):
     stored.run("rm", names["short"])
     again = stored.shuffle("--recipe", tmp_path / "recipe.json")
     assert_holds(again, mix_reference.Run("stored").epoch([DOCUMENTS], 0, excluded=[(0, 3)]))
+
+
+@pytest.mark.parametrize("stored", [FOLDER / "0.5.0.tar.xz"], ids=["0.5.0"], indirect=True)
+def test_a_file_of_an_old_dataset_is_shared_unless_its_path_has_other_records_now(stored):
+    stored.up()
+    file, *flags = FROM_SOURCES["tokens"]
+    for name, records in ("same", TOKENS), ("other", TOKENS[::-1]):
+        stored.run("dataset", "add", name, write_records(SOURCES / file, records), *flags)
+    assert "both loaded from" in stored.fail("submit", "tokens", "same")
+    assert stored.json("submit", "tokens", "other", "--wait")["records"] == 2 * len(TOKENS)
