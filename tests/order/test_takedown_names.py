@@ -213,7 +213,7 @@ def test_a_folder_without_fingerprints_needs_records_of_a_source_with_exclusions
     for folder in tmp_path / "0", tmp_path / "1":
         assert "not made of these inputs" in eshuf.fail(*shuffle(3, "--after", folder))
         (folder / "_sources").unlink()  # 0.5.0 wrote none.
-    assert "no record of its input 1" in eshuf.fail(*shuffle(3, "--after", tmp_path / "0"))
+    assert "only a part of its input 1" in eshuf.fail(*shuffle(3, "--after", tmp_path / "0"))
     assert "not made of these inputs" in eshuf.fail(*shuffle(3, "--after", tmp_path / "1"))
 
 
@@ -253,3 +253,43 @@ def test_a_folder_knows_the_records_that_it_did_not_take(cluster, name, tmp_path
     records[3], records[other] = records[other], records[3]
     write_records(tmp_path / name, records)
     assert "not made of these inputs" in cluster.fail(*next_one, "changed", cwd=tmp_path)
+
+
+@pytest.mark.parametrize("repeat", [0.1, 1])
+@pytest.mark.parametrize("by", ["exclusion", "position", "content"])
+def test_a_folder_without_fingerprints_is_followed_only_if_nothing_can_come_back(
+    eshuf, tmp_path, by, repeat
+):
+    (tmp_path / "web").write_text(lines("web", 100))
+    (tmp_path / "list").write_text("web:3\n")
+    omit = ["--exclude=list"] if by == "exclusion" else ["--holdout=0.2", f"--holdout-by={by}"]
+    eshuf.run("shuffle", "web", "--seed=1", f"--repeat={repeat}", *omit, "-o", "e0", cwd=tmp_path)
+    next_one = "shuffle", "web", "--seed=1", "--epoch=1", "--after=./e0", "-o"
+    eshuf.run(*next_one, "expected", cwd=tmp_path)
+    (tmp_path / "e0/_sources").unlink()  # 0.5.0 wrote none.
+    is_unproven = repeat < 1 and by != "content"
+    if is_unproven:
+        assert "--same-sources" in eshuf.fail(*next_one, "e1", cwd=tmp_path)
+    eshuf.run(*next_one, "e1", *["--same-sources"] * is_unproven, cwd=tmp_path)
+    assert [*open_folder(tmp_path / "e1")] == [*open_folder(tmp_path / "expected")]
+    assert (tmp_path / "e1/_sources").exists()
+
+
+def test_a_later_phase_does_not_take_a_new_version_in_silence(cluster, name):
+    for each, count in (name, 100), (f"{name}-v2", 101):
+        cluster.run("dataset", "add", each, "-", input=lines("web", count).encode())
+    omit = {"exclude": {name: [3]}}
+
+    def epochs(numbers, said, **options):
+        mixture = [{}, {"datasets": f"{name}-v2"} | said, {"datasets": f"{name}-v2"}]
+        client = Client(cluster.url, cluster.token)
+        return client.epochs(name, numbers, seed=1, mixture=mixture, **options)
+
+    run = epochs(range(3), {}, **omit)
+    match = next(run).match
+    for refused in run, epochs([2], {}, match=match, **omit):
+        with pytest.raises(RefusedError, match="new_sources"):
+            next(refused)
+    assert len([*epochs([1, 2], {"new_sources": True}, match=match, **omit)]) == 2
+    assert len([*epochs([1, 2], {}, match=match, new_sources=True, **omit)]) == 2
+    assert [*map(len, epochs(range(3), {}))] == [100, 101, 101]

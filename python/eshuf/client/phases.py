@@ -32,6 +32,7 @@ class Mixture(TypedDict, total=False):
     size: int | str
     records: int
     max_repeat: float | str
+    new_sources: bool
 
 
 Mixtures: TypeAlias = Callable[[int], Mixture] | Sequence[Mixture] | Mapping[int, Mixture]
@@ -104,12 +105,16 @@ class PhasedSeries(Series):
                 self._note(name)
         return match, not match["patterns"].keys() <= self._given.keys()
 
-    def _note(self, name: str) -> None:
-        """The run must not take other records under this name than it has now, if it has any."""
+    def _note(self, name: str) -> str | None:
+        """The run must not take other records under this name than it has now, if it has any.
+
+        Returns their digest.
+        """
         if name not in self._digests:
             with contextlib.suppress(NotFoundError):
                 found = digests_in(self._post(self._preview_as_matched(name)))
                 self._digests = found | self._digests
+        return self._digests.get(name)
 
     def _foreseen_names(self) -> set[str]:
         """A function is not asked ahead, since its answer may depend on how the run goes."""
@@ -132,7 +137,7 @@ class PhasedSeries(Series):
 
     def _run_name(self) -> str:
         """By default it follows from the first mixture alone, since more may be added."""
-        key = request_key({"request": self._key, "first": self._phase(0)})
+        key = request_key({"request": self._key, "first": request_key(self._phase(0))})
         return str(self._fields.get("run") or f"auto:{key[:16]}")
 
     def _plan_of(self, number: int) -> _Plan:
@@ -145,6 +150,7 @@ class PhasedSeries(Series):
         last = self._plans[-1] if self._plans else _BEFORE_THE_FIRST
         consumed = last.preview["consumed_after"]
         fields = self._fields | self._phase(len(self._plans)) | {"consumed": consumed}
+        has_new_sources = fields.pop("new_sources", False)
         patterns = list(filter(is_pattern, fields["datasets"]))
         if is_past and self._must_have_matched and not self._given.keys() >= set(patterns):
             raise ValueError(
@@ -156,6 +162,8 @@ class PhasedSeries(Series):
         preview = self._post_checked(fields | {"keep_last": None, "dry_run": True})
         if is_past:  # An earlier stage may have read it, and later epochs go on after that.
             require_same_records(self._noted, preview)
+        if not has_new_sources:
+            self._refuse_disguised(last.match["digests"], digests_in(preview))
         parts = partly_taken(preview)
         self._require_unchanged((name for name in parts if parts[name] not in consumed), preview)
         partly_used = {*last.match.get("partly_used", ()), *parts.values()}
@@ -166,6 +174,22 @@ class PhasedSeries(Series):
             "partly_used": sorted(partly_used),
         }
         return _Plan(fields, preview, match)
+
+    def _refuse_disguised(self, earlier: dict[str, str], now: dict[str, str]) -> None:
+        """Only the user can tell a new dataset from a changed copy of one that is left out."""
+        known, present = set(earlier.values()), set(now.values())
+        unknown = [name for name, digest in now.items() if digest not in known]
+        if not unknown or known <= present:
+            return
+        listed = {self._note(name) for name, numbers in self._excluded.items() if numbers}
+        at_stake = listed - present
+        if missing := [name for name, digest in earlier.items() if digest in at_stake]:
+            raise RefusedError(
+                f"epoch {len(self._plans)} leaves out {', '.join(missing)[:500]}, of which records "
+                "are excluded. Those would come if a changed copy is among its new datasets: "
+                f"{', '.join(unknown)[:500]}. If they are other data, or you exclude records by "
+                'their new numbers, add `"new_sources": True` to that epoch\'s mixture'
+            )
 
     def _phase(self, number: int) -> Fields:
         if number == len(self._phases):
@@ -195,9 +219,7 @@ class PhasedSeries(Series):
     def _excluded_by_digest(self, plan: _Plan) -> dict[str, list[int]]:
         by_digest: dict[str | None, list[list[int]]] = {}
         for name, numbers in self._excluded.items():
-            if not is_pattern(name):
-                self._note(name)
-            digest = self._digests.get(name)
+            digest = None if is_pattern(name) else self._note(name)
             if digest not in plan.match["digests"].values() and not self._may_come(name):
                 raise RefusedError(
                     f"records of {name[:200]!r} are to be excluded, but that is none of the run's "

@@ -82,28 +82,33 @@ void TraceFolder(const Manifest& manifest, const Inputs& inputs, uint64_t memory
   ExpectedOrder order(MakeJobKey(manifest.seed, manifest.epoch), mixed.numbers(), &mixed,
                       run_records);
   AuditDigest output;
-  const std::vector<uint64_t> first_numbers = FirstNumbers(listed.mix);
-  std::vector<bool> is_seen(listed.mix.sources_size());
   ForEachFolderRecord(earlier.job, [&](std::string_view record) {
     require(output.sums.records < order.records());
     const uint64_t number = order.Next().number;
     output.Add(number, record);
-    is_seen[AppearanceOf(listed.mix, first_numbers, number).source] = true;
     if (output.sums.records == earlier.position) earlier.last_number = number;
   });
   const AuditDigest input = mixed.Finish();
   require(output.sums == input.sums && output.placed == input.placed);
-  for (size_t index = 0; const pb::Mixture::Source& source : listed.mix.sources()) {
-    const uint64_t excluded = source.excluded().records();
-    if (is_seen[index++] || has_fingerprints || excluded == 0 || excluded == source.records())
-      continue;
-    throw Error(ErrorKind::kInvalid,
-                "{} has no record of its input {}, so nothing shows that its exclusions still mean "
-                "the same records. Write it again with the same command, or give "
-                "--consumed and --exclude instead",
-                earlier.job, index);
-  }
   earlier.recipe.mix = listed.mix;
+}
+
+void RequireProvableSources(const Manifest& manifest, std::string_view folder) {
+  const pb::Mixture& mix = manifest.mix;
+  if (SourcesText(mix)) return;
+  const bool holds_out_by_place = HoldsOut(mix) && !mix.holdout_by_content();
+  for (size_t index = 0; const pb::Mixture::Source& source : mix.sources()) {
+    ++index;
+    const uint64_t excluded = source.excluded().records();
+    const bool leaves_out_by_place = holds_out_by_place || excluded > 0;
+    const bool is_audited_whole = source.repeat() >= kBillion && source.stops().empty();
+    if (!leaves_out_by_place || is_audited_whole || excluded == source.records()) continue;
+    throw Error(ErrorKind::kInvalid,
+                "{} has only a part of its input {} and no file {}, which eshuf 0.5.0 and earlier "
+                "did not write. If that input has changed elsewhere, excluded or held-out records "
+                "would come back. Add --same-sources if you know that it is unchanged",
+                folder, index, kSourcesName);
+  }
 }
 
 }  // namespace eshuf

@@ -16,4 +16,8 @@ namespace eshuf {
 void TraceFolder(const Manifest& manifest, const Inputs& inputs, uint64_t memory_bytes,
                  EarlierEpoch& earlier);
 
+// An audit sees only the records that a folder took. Throws kInvalid if the folder has no
+// fingerprints, and a change among the other records could undo an exclusion or a holdout.
+void RequireProvableSources(const Manifest& manifest, std::string_view folder);
+
 }  // namespace eshuf

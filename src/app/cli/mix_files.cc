@@ -166,8 +166,8 @@ void LookUpJob(const LocalShuffleOptions& next, const Inputs& inputs, EarlierEpo
 }
 
 // The folder's own long lists may be those of the first few files.
-void LookUpFolder(const LocalShuffleOptions& next, const Inputs& inputs,
-                  std::span<const std::string> lists, NumberSets* excluded, EarlierEpoch& earlier) {
+void LookUpFolder(const LocalShuffleOptions& next, const Inputs& inputs, const MixFiles& files,
+                  NumberSets* excluded, EarlierEpoch& earlier) {
   Manifest manifest = ReadManifest(earlier.job);
   const auto mix = MixWithStarts(manifest, ReadFile(JoinPath(earlier.job, kDatasetCardName)));
   if (!mix) {
@@ -183,10 +183,12 @@ void LookUpFolder(const LocalShuffleOptions& next, const Inputs& inputs,
   earlier.recipe = {.seed = manifest.seed, .epoch = manifest.epoch, .mix = manifest.mix};
   earlier.records = manifest.records;
   CheckCanFollow(earlier, next.seed, next.epoch);
+  std::span<const std::string> lists = files.exclude;
   for (; HasLongLists(manifest.mix) && !lists.empty(); lists = lists.first(lists.size() - 1)) {
     earlier.long_lists.merge(ByHash(ReadExclusions(lists)));
   }
   TraceFolder(manifest, inputs, next.memory_bytes.value_or(UINT64_MAX), earlier);
+  if (!files.same_sources) RequireProvableSources(manifest, earlier.job);
   if (excluded == nullptr || !HasLongLists(manifest.mix)) return;
   // Those are inherited, also if their sources now rest or have other names.
   std::vector<NumberSet> unnamed = ExcludedOf(manifest.mix, earlier.long_lists);
@@ -252,9 +254,8 @@ void ReadMixFiles(const MixFiles& files, LocalShuffleOptions& options) {
       RefuseListsAmong(inputs, options.inputs);
     }
     if (earlier) {
-      NamesJob(earlier->job)
-          ? LookUpJob(options, inputs, *earlier)
-          : LookUpFolder(options, inputs, files.exclude, excluded.get(), *earlier);
+      NamesJob(earlier->job) ? LookUpJob(options, inputs, *earlier)
+                             : LookUpFolder(options, inputs, files, excluded.get(), *earlier);
     }
     next(inputs);
   };

@@ -16,6 +16,7 @@ struct MixFiles {
   std::vector<std::string> exclude;
   std::optional<std::string> after;
   bool new_sources = false;
+  bool same_sources = false;  // Only for `shuffle`.
   std::string recipe;
   std::vector<std::string> inputs_after_lists;
 };

@@ -157,6 +157,10 @@ void AddShuffleCommand(CLI::App& app) {
       ->transform(WholeNumber(1, kShardsMax));
   AddMixOptions(command, options.mix);
   AddMixFileOptions(command, arguments->mix_files);
+  command
+      .add_flag("--same-sources", arguments->mix_files.same_sources,
+                "The inputs of a folder from eshuf 0.5.0 or earlier have not changed since")
+      ->needs("--after");
   command.add_flag("--dry-run", arguments->dry_run,
                    "Count the inputs, show what the epoch would hold, and write nothing");
   command.add_option("--format", options.format,
