@@ -1,13 +1,15 @@
 """Metadata that has gone back in time gives a team nothing until the administrator confirms it."""
 
+import functools
 import json
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from open_bugs import within
 from restoring import lose_metadata, lose_metadata_while_off
 
-from harness import Team, add_team, wait_until, write_records
+from harness import Team, add_team, logged, wait_until, write_records
 
 
 @pytest.fixture
@@ -184,6 +186,82 @@ def test_a_drain_waits_for_no_job_of_a_closed_team(start_cluster, tmp_path):
         worker.resume()
     cluster.run("restore", tmp_path / "backup")
     cluster.run("drain", "worker-0", "--wait")
+
+
+def test_jobs_on_a_closed_teams_data_hold_up_no_other_job_and_no_drain(start_cluster, tmp_path):
+    cluster = start_cluster(workers=4, coordinators=1)
+    share_and_back_up(cluster, tmp_path)
+    borrower = Team(cluster, "b", cluster.json("team", "token", "b")["token"])
+    borrower.run("dataset", "add", "own", "-", input=b"two\n")
+    for worker in cluster.workers:
+        worker.pause()
+    requests = [{"datasets": ["a/text"], "seed": seed} for seed in range(60)]
+    jobs = [json.loads(borrower.request("POST", "/v1/jobs", one).body)["job"] for one in requests]
+    cluster.run("backup", tmp_path / "backup")
+    lose_metadata_while_off(cluster, cluster.workers)
+    for worker in cluster.workers:
+        worker.resume()
+    cluster.run("restore", tmp_path / "backup")
+    confirm(cluster, "b", "--keep-access")
+    jobs.append(cluster.json("submit", "a/text", "--seed=1")["job"])  # It needs the team's root.
+
+    assert borrower.run("cat", borrower.shuffle("own")) == b"two\n"
+    cluster.run("drain", "worker-0", "--wait")
+    for job in jobs[0], jobs[-1]:
+        assert "team confirm a" in cluster.json("status", job)["waiting_for"]
+    confirm(cluster, "a", "--keep-access")
+    for job in jobs[0], jobs[-2], jobs[-1]:
+        cluster.run("wait", job)
+        assert cluster.run("cat", job) == b"one\n"
+
+
+def test_a_job_that_waits_for_a_closed_team_keeps_what_a_newer_backup_needs(cluster, tmp_path):
+    owner, borrower = add_team(cluster, "a"), add_team(cluster, "b")
+    owner.run("dataset", "add", "text", "-", input=b"one\n")
+    owner.run("share", "dataset", "text", "b")
+    cluster.workers[0].pause()
+    job = borrower.json("submit", "a/text", "--seed=1")["job"]
+    cluster.run("backup", tmp_path / "older")
+    cluster.workers[0].resume()
+    borrower.run("wait", job)
+    cluster.run("backup", tmp_path / "newer")
+    blobs = set(cluster.workers[0].dir.rglob(f"*{job}*/*"))
+    assert blobs
+    lose_metadata_while_off(cluster, [])
+    cluster.run("restore", tmp_path / "older")
+    confirm(cluster, "b", "--keep-access")
+    wait_until(lambda: logged(cluster.folder, "job_stands_aside"), "the job stands aside")
+    assert not within(5, lambda: not all(blob.exists() for blob in blobs))
+    lose_metadata_while_off(cluster, [])
+    cluster.run("restore", tmp_path / "newer")
+    assert confirm(cluster, "b").run("cat", job) == b"one\n"
+
+
+def test_keep_last_goes_on_after_one_of_several_confirmations(cluster, tmp_path):
+    def submit(epoch, *flags):
+        arguments = "text", "--seed=1", f"--epoch={epoch}", "--keep-last=1", *flags
+        return team.json("submit", *arguments)["job"]
+
+    team = add_team(cluster, "a")
+    team.run("dataset", "add", "text", "-", input=b"one\n")
+    first = submit(0, "--wait")
+    cluster.workers[0].pause()
+    second = submit(1)
+    cluster.run("backup", tmp_path / "backup")
+    lose_metadata_while_off(cluster, cluster.workers)
+    cluster.workers[0].resume()
+    cluster.run("restore", tmp_path / "backup")
+    cluster.run("backup", tmp_path / "closed")
+    lose_metadata(cluster)
+    cluster.run("restore", tmp_path / "closed")
+    assert (status(team), status(cluster, f"/v1/jobs/{first}")) == (401, 200)
+
+    with ThreadPoolExecutor() as pool:
+        send = functools.partial(cluster.request, "POST", "/v1/teams/a/confirm")
+        answers = list(pool.map(send, [{"keep_access": True}] * 4))
+    assert sorted(answer.status for answer in answers) == [200, 409, 409, 409]
+    team.run("wait", second)
+    wait_until(lambda: status(team, f"/v1/jobs/{first}") == 404, "the older epoch is removed")
 
 
 @pytest.mark.parametrize("word", ["vote-empty", "resume-anyway"])

@@ -1,10 +1,13 @@
 #include "cluster/coordinator/jobs/awaited_input.h"
 
 #include <algorithm>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
 
+#include "cluster/coordinator/catalog/closed_teams.h"
+#include "cluster/coordinator/catalog/job_rights.h"
 #include "cluster/coordinator/catalog/quota.h"
 #include "cluster/coordinator/holdings/search.h"
 #include "cluster/coordinator/membership/absentees.h"
@@ -90,6 +93,25 @@ Task<std::optional<pb::AwaitedInput>> FindAwaitedIndex(CoordinatorContext& coord
   co_return std::nullopt;
 }
 
+Task<std::optional<pb::AwaitedInput>> FindClosedInput(Catalog& catalog, const pb::JobRecord& job) {
+  co_await RequireOpen(catalog.meta, job.team());
+  const std::set<OwnerId> borrowed = BorrowedDatasets(job);
+  if (borrowed.empty()) co_return std::nullopt;
+  const std::set<std::string> closed = co_await ListClosedTeams(catalog.meta);
+  for (int index = 0; index < job.datasets_size() && !closed.empty(); ++index) {
+    const OwnerId id(job.datasets(index).id());
+    if (!borrowed.contains(id)) continue;
+    const StoredDataset dataset = co_await catalog.datasets.Get(id);
+    const bool needs_grant = job.team() != kAdminTeam || dataset->contents().in_place();
+    if (!needs_grant || !closed.contains(dataset->team())) continue;
+    pb::AwaitedInput awaited;
+    awaited.set_dataset(index);
+    awaited.set_what(fmt::format("`eshuf team confirm {}`", dataset->team()));
+    co_return awaited;
+  }
+  co_return std::nullopt;
+}
+
 Task<MetaTransaction> RequireQuota(Catalog& catalog, pb::AwaitedInput::Quota need) {
   const StoredTeam team = co_await catalog.teams.Get(need.team());
   const Usage more{.stored_bytes = need.more_bytes()};
@@ -103,6 +125,10 @@ Task<bool> IsStillAway(CoordinatorContext& coordinator, const pb::AwaitedInput& 
   const Fleet fleet = coordinator.fleet;
   const StoredDataset dataset =
       co_await coordinator.catalog.datasets.Get(OwnerId(awaited.dataset_id()));
+  if (awaited.part_case() == pb::AwaitedInput::PART_NOT_SET &&
+      co_await IsClosed(coordinator.catalog.meta, dataset->team())) {
+    co_return true;
+  }
   // Only another try shows what the source gives. A cache's holders are not waited for.
   if (awaited.source_is_away() || (awaited.has_block() && dataset->contents().cached())) {
     co_await fleet.host.Sleep(kSourceAwayPause);

@@ -15,6 +15,10 @@ namespace eshuf {
 Task<std::optional<pb::AwaitedInput>> FindAwaitedIndex(CoordinatorContext& coordinator,
                                                        const pb::JobRecord& job);
 
+// One of the job's datasets that it can read only by a share or a root of a closed team. Throws
+// kUnavailable if the job's own team is closed.
+Task<std::optional<pb::AwaitedInput>> FindClosedInput(Catalog& catalog, const pb::JobRecord& job);
+
 // The guard of CheckQuota. Throws kExhausted if the team has no room.
 Task<MetaTransaction> RequireQuota(Catalog& catalog, pb::AwaitedInput::Quota need);
 

@@ -190,18 +190,16 @@ class JobDriver {
     }
   }
 
-  // A closed team's own jobs are not started, but those that borrow its datasets are.
-  Task<> AwaitOpenTeams() {
-    for (;; co_await host_->Sleep(kPauseBeforeRetry)) {
-      const auto open = co_await Try(RequireOpenTeams(coordinator_->catalog.meta, job_));
-      progress_->waiting_for = open.ok() ? "" : open.error().what();
-      if (open.ok()) co_return;
-    }
+  // A closed team's own jobs are not started. Those that borrow its datasets stand aside.
+  Task<> RequireOpenInputs() {
+    const auto find = [&] { return FindClosedInput(coordinator_->catalog, job_); };
+    progress_->awaited = co_await Persist<std::optional<pb::AwaitedInput>>(find, Duration::max());
+    if (progress_->awaited) throw Error(ErrorKind::kUnavailable, "a dataset's team is closed");
   }
 
   Task<> ShuffleAndCommit(JobStart start) {
     CoordinatorContext& coordinator = *coordinator_;
-    co_await AwaitOpenTeams();
+    co_await RequireOpenInputs();
     const uint64_t generation = coordinator.fleet.roster.generation();
     co_await coordinator.fleet.roster.DrainsKnown();
     std::vector<StoredDataset> inputs = start.inputs;
