@@ -33,3 +33,14 @@ refuse to use the catalog until they have closed the teams under that id. A coor
 - Lost metadata is now told from a new cluster by the cluster's id in the folders, which made the lists of witnesses needless for that too.
 - A backup names the workers whose drains had ended. The restore takes their drains as over if no undrain has followed, and only if it has heard all other workers; otherwise it waits, as before.
 - A worker that returns late may repeat a drain, but never end one. Without a quorum, its marks can be older than a drain that was given since.
+
+**Tried by an independent tester (a model).** On real processes, these held: a download and signed addresses from before a restore and from before `--afresh`; a backup taken while teams were closed;
+an older and then a newer backup, with confirmations between; concurrent confirmations; `--keep-last` across one; a backup and folders of 0.5.0; draining and losing the holders of a closed team's cache;
+and `resume-anyway` and `vote-empty` on five hosts.
+
+- **Fixed.** A job of an open team on a closed team's dataset waited as a *running* job. Sixty of them kept their team's next job queued, and one was enough to make every drain wait.
+  The administrator's job on a closed team's files in place did the same, and had only the usual two minutes of patience. Both now stand aside, like any job whose input is away.
+- **Shown, and left open.** A coordinator that missed a `resume-anyway` accepted a revoked token while the two that were told were paused. It takes a disk that was rolled back, which the manual rules out
+  for that step. `vote-empty` is not affected, since it starts only when no member is away. etcd cannot be given a mark before it has a quorum, and serves as soon as it has one. Asking most coordinators
+  after every election would close the gap, but then a lone coordinator could no longer serve.
+- **Kept.** The restore removes a closed team's job if a worker remembers its end. Only a request or an expiry that had already taken effect can cause that memory.
