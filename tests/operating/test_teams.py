@@ -377,9 +377,9 @@ def dropping_the_count(cluster, team, on_answer, reported=0):
             proxy.shutdown()
 
 
-def block_bytes(cluster):
+def block_bytes(cluster, worker=0):
     total = 0
-    for path in cluster.workers[0].dir.rglob("block-*"):
+    for path in cluster.workers[worker].dir.rglob("block-*"):
         with contextlib.suppress(FileNotFoundError):
             total += path.stat().st_size
     return total
@@ -417,6 +417,44 @@ def test_a_load_that_reports_too_little_is_stopped_at_the_quota(
         wait_until(lambda: 429 in renewals or len(renewals) >= 3, "the load has been judged")
         load.kill()
     assert 429 in renewals[:3]
+
+
+def test_a_cache_that_reports_too_little_is_counted_with_its_one_copy(start_cluster, tmp_path):
+    cluster = start_cluster(workers=3, coordinators=1)
+    flags = "--max-stored=10MB", "--root", tmp_path
+    team = Team(cluster, "a", cluster.json("team", "add", "a", *flags)["token"])
+    source = write_records(tmp_path / "a.bin", [os.urandom(20_000_000)])
+    refused = []
+
+    def on_answer(path, status):
+        time.sleep(0.5)  # So that the next count is due.
+        if status == 429:
+            refused.append(path)
+
+    with dropping_the_count(cluster, team, on_answer):
+        team.fail("dataset", "add", "d", source, "--cache", "--format=fixed:100")
+    assert refused[0] == "/v1/uploads"
+
+
+def test_copies_that_replace_those_of_a_paused_worker_are_not_charged(start_cluster):
+    def on_the_others():
+        return sum(block_bytes(cluster, worker) for worker in (1, 2, 3))
+
+    cluster = start_cluster(workers=4, coordinators=1)
+    team = Team(cluster, "a", cluster.json("team", "add", "a", "--max-stored=42MB")["token"])
+    with team.start(
+        "dataset", "add", "d", "-", "--format=fixed:100", stdin=subprocess.PIPE
+    ) as load:
+        load.stdin.write(os.urandom(40_000_000))
+        load.stdin.flush()
+        wait_until(lambda: block_bytes(cluster) > 20e6, "the worker has its share")
+        cluster.workers[0].pause()
+        wait_until(lambda: on_the_others() > 110e6, "the others have all")
+        cluster.workers[0].resume()
+        wait_until(lambda: load.poll() or on_the_others() < 105e6, "the surplus is given back")
+        said = load.communicate()[1]
+    assert load.returncode == 0, said
+    assert team.datasets() == ["d"]
 
 
 def test_a_load_that_is_refused_at_its_end_is_told_of_the_quota(start_cluster):

@@ -4,6 +4,7 @@
 #include <charconv>
 #include <vector>
 
+#include "cluster/protocol/coding.h"
 #include "cluster/protocol/load_blocks.h"
 #include "records/codec/coded_record.h"
 
@@ -37,6 +38,11 @@ void LoadedBytes::NoteBlock(const pb::Blob& blob, uint64_t record_bytes) {
 void LoadedBytes::NoteStored(uint64_t load, const pb::Blob& blob) {
   if (stored_bytes_.size() == kLoadsRememberedMax) stored_bytes_.clear();
   stored_bytes_[{OwnerId(blob.owner()), load}] += blob.size();
+}
+
+void LoadedBytes::NoteRead(uint64_t load, const pb::Block& block) {
+  NoteBlock(block.blob(), DecodedDigestOf(block).bytes());
+  NoteStored(load, block.blob());
 }
 
 // No more than the blocks' own bytes count, since a few that code very well may not be typical.

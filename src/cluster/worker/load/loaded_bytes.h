@@ -21,6 +21,7 @@ class LoadedBytes {
 
   void NoteBlock(const pb::Blob& blob, uint64_t record_bytes);
   void NoteStored(uint64_t load, const pb::Blob& blob);
+  void NoteRead(uint64_t load, const pb::Block& block);  // Both, if this worker has read its file.
   Task<pb::LoadedBytes> Count(const pb::CountLoaded& request);
 
  private:

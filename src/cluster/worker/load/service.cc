@@ -67,7 +67,7 @@ class LoadService {
       throw Error(ErrorKind::kDenied, "the list of roots has expired");
     }
     const OnStored on_stored =
-        std::bind_front(&LoadedBytes::NoteStored, &loaded_, caller.claims.load());
+        std::bind_front(&LoadedBytes::NoteRead, &loaded_, caller.claims.load());
     co_await LoadUnit(*worker_, request, *turns_, caller.channel, on_stored);
   }
 

@@ -149,7 +149,7 @@ Task<> CutSteps(UnitReading& reading, const pb::SignedRoots& roots, UnitCutter& 
   for (pb::UnitStep step; !step.last(); steps.Add(step)) {
     co_await reading.Offload([&] { step = cutter.Next(open); });
     for (const pb::LoadedBlock& loaded : step.found().blocks()) {
-      if (!loaded.block().blob().holders().empty()) on_stored(loaded.block().blob());
+      if (!loaded.block().blob().holders().empty()) on_stored(loaded.block());
     }
   }
 }

@@ -11,7 +11,7 @@
 
 namespace eshuf {
 
-using OnStored = std::function<void(const pb::Blob&)>;
+using OnStored = std::function<void(const pb::Block&)>;
 
 // Sends UnitSteps up to the last. The request's roots must have been checked to be genuine.
 // Refuses a file that lies outside them once links are resolved.

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "cluster/protocol/load_messages.pb.h"
+#include "cluster/coordinator/api/load/calls.h"
 #include "cluster/protocol/load_timing.h"
 #include "runtime/base/bytes.h"
 
@@ -23,9 +23,9 @@ constexpr Duration kPauseMax = 30s;
 // For the lists and checksums of a tiny upload.
 constexpr uint64_t kSlackBytes = 128 * kKiB;
 
-using BytesOfLoads = std::map<std::pair<uint32_t, uint64_t>, uint64_t>;  // By part and incarnation.
-
-Task<> AddWorker(RpcClient& rpc, pb::Peer worker, pb::CountLoaded of_upload, BytesOfLoads& bytes) {
+// Sets each of `bytes` to what the worker holds of that load.
+Task<> AskWorker(RpcClient& rpc, pb::Peer worker, pb::CountLoaded of_upload,
+                 UploadMeter::BytesOfLoads& bytes) {
   for (auto next = bytes.begin(); next != bytes.end();) {
     pb::CountLoaded request = of_upload;
     auto answered = next;
@@ -33,15 +33,15 @@ Task<> AddWorker(RpcClient& rpc, pb::Peer worker, pb::CountLoaded of_upload, Byt
       request.add_wanted(next->first.first);
       request.add_loads(next->first.second);
     }
-    auto loaded = co_await Try(rpc.Ask<pb::LoadedBytes>(worker, request, kPatience));
-    if (!loaded.ok()) co_return;
-    for (const uint64_t of_load : loaded.value().of_wanted()) (answered++)->second += of_load;
+    const auto loaded = co_await rpc.Ask<pb::LoadedBytes>(worker, request, kPatience);
+    for (const uint64_t of_load : loaded.of_wanted()) (answered++)->second = of_load;
   }
 }
 
 }  // namespace
 
-Task<uint64_t> UploadMeter::BytesToCharge(Load load, uint32_t parts, uint64_t reported) {
+Task<uint64_t> UploadMeter::BytesToCharge(Load load, const pb::UploadRequest& request,
+                                          uint32_t parts) {
   const OwnerId upload = load.upload;
   Host& host = coordinator_->host;
   std::erase_if(readings_, [&](const auto& entry) {
@@ -50,37 +50,63 @@ Task<uint64_t> UploadMeter::BytesToCharge(Load load, uint32_t parts, uint64_t re
   const std::pair key(load.part, load.incarnation);
   Reading& known = readings_.try_emplace(upload, host.Now()).first->second;
   known.loads[key].wanted = host.Now();
+  known.loads[key].cached = request.cache();
   if (known.next_due <= host.Now()) {
     known.next_due = Instant::max();
     countings_.Spawn(Count(upload, parts));
     co_await WaitAtMost(host, counted_, kWaitMax);
   }
-  co_return std::max(reported, readings_[upload].loads[key].bytes);
+  co_return std::max(request.bytes_sent(), readings_[upload].loads[key].bytes);
 }
 
 Task<> UploadMeter::Count(OwnerId upload, uint32_t parts) {
   Host& host = coordinator_->host;
-  const Fleet& fleet = coordinator_->fleet;
+  Reading& reading = readings_[upload];  // It is not erased before it is due again.
   const Instant began = host.Now();
-  std::vector<pb::Peer> workers;
-  for (const Member* worker : fleet.roster.Usable()) workers.push_back(worker->peer());
-  std::erase_if(readings_[upload].loads,
+  std::vector<const Member*> workers = coordinator_->fleet.roster.Usable();
+  std::erase_if(workers, [](const Member* one) { return one->disk_fails(); });
+  std::set<WorkerId> present;
+  for (const Member* worker : workers) {
+    if (!reading.last_count ||
+        (reading.present.contains(worker->id()) && worker->steady_since <= *reading.last_count)) {
+      present.insert(worker->id());
+    }
+  }
+  reading.present = std::move(present);
+  reading.last_count = began;
+  std::erase_if(reading.loads,
                 [&](const auto& one) { return one.second.wanted < began - kUploadIdleMax; });
   BytesOfLoads bytes;
-  for (const auto& [key, tally] : readings_[upload].loads) bytes[key] = 0;
+  for (const auto& [key, tally] : reading.loads) bytes[key] = 0;
   pb::CountLoaded request;
   request.set_upload(upload);
   request.set_parts(parts);
   co_await ForEach(host, workers.size(), kAskedAtOnce,
-                   [&](size_t i) { return AddWorker(fleet.rpc, workers[i], request, bytes); });
-  const uint64_t copies = fleet.roster.CopiesOwed(coordinator_->options.DocumentCopies());
+                   [&](size_t i) { return AddWorker(*workers[i], request, reading, bytes); });
   const Duration pause =
       (kPauseForEachWorker * workers.size()) + (kPauseForTimeTaken * (host.Now() - began));
-  Reading& reading = readings_[upload];
   reading.next_due = host.Now() + std::min(pause, kPauseMax);
-  for (const auto& [key, all] : bytes)
-    reading.loads[key].bytes = std::max(all / copies, kSlackBytes) - kSlackBytes;
+  for (const auto& [key, all] : bytes) {
+    Tally& tally = reading.loads[key];
+    const uint64_t once = all / CopiesOfBlocks(*coordinator_, tally.cached);
+    tally.bytes = std::max(once, kSlackBytes) - kSlackBytes;
+  }
   counted_.NotifyAll();
+}
+
+Task<> UploadMeter::AddWorker(const Member& worker, pb::CountLoaded request, Reading& reading,
+                              BytesOfLoads& all) {
+  BytesOfLoads held = all;
+  if (!(co_await Try(AskWorker(coordinator_->fleet.rpc, worker.peer(), request, held))).ok())
+    co_return;
+  const bool is_back = reading.present.insert(worker.id()).second;
+  for (const auto& [key, bytes] : held) {
+    std::map<WorkerId, uint64_t>& replaced = reading.loads[key].replaced_bytes;
+    if (is_back) replaced[worker.id()] = bytes;
+    const auto found = replaced.find(worker.id());
+    if (found != replaced.end()) found->second = std::min(found->second, bytes);
+    all[key] += bytes - (found == replaced.end() ? 0 : found->second);
+  }
 }
 
 }  // namespace eshuf

@@ -83,7 +83,7 @@ Task<> RenewLoad(Catalog& catalog, UploadMeter& meter, const pb::TeamRecord& tea
   co_await catalog.datasets.KeepAlive(load.upload);
   uint64_t bytes = request.bytes_sent();
   const bool has_quota = team.stored_bytes_max() != 0;
-  if (has_quota) bytes = co_await meter.BytesToCharge(load, upload->parts(), bytes);
+  if (has_quota) bytes = co_await meter.BytesToCharge(load, request, upload->parts());
   const bool goes_on = co_await catalog.loads.Renew(load, bytes, has_quota);
   co_await RequireRoom(catalog, team, load, bytes);
   if (!goes_on && !co_await catalog.datasets.Part(load.upload, load.part)) throw LoadEnded();
