@@ -385,6 +385,24 @@ TEST(AilingWorkers, NoCopyMovesWhileAllDisksAreOnlySlow) {
   }
 }
 
+// Their stalls are out of step, and a seal takes longer than a client waits at first.
+Task<> LoadOntoSlowDisks(Duration least_sync, Cluster& cluster, ApiClient& api) {
+  for (Server* worker : cluster.Workers()) {
+    worker->disk.sync_time = least_sync + (1ms * cluster.world.dice().Below(2000));
+    co_await api.host().Sleep(3s);
+  }
+  co_await api.host().Sleep(1min);
+  co_await AddDataset(api, "data", 10'000, 2);
+  EXPECT_GE(FewestCopies(cluster), 3);
+}
+
+TEST(AilingWorkers, ALoadEndsWhileAllDisksAreOnlySlow) {
+  for (const Duration least_sync : {5s, 8s, 11s}) {
+    for (const uint32_t machines : {3, 5})
+      PlaySeeds({.machines = machines}, std::bind_front(LoadOntoSlowDisks, least_sync));
+  }
+}
+
 Task<> SlowDownADrainedDisk(Duration call, Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 100'000, 20);
   co_await SetDraining(cluster, cluster.machines[0], true);

@@ -141,6 +141,7 @@ void FakeDisk::Call(std::string_view name, Use use, uint64_t bytes) {
     work->disk_hangs = sync_hangs > 0 && name.starts_with("Sync") ? &sync_hangs : &hangs;
   work->disk_bytes += bytes;
   work->disk_done = std::max(work->disk_done, now) + (1us * microseconds_per_call);
+  if (name.starts_with("Sync")) work->disk_done += sync_time;
   if (hardware == nullptr || (cached && use != Use::kWrite) || bytes == 0) return;
   Device& device = use == Use::kRead ? hardware->disk_reads : hardware->disk_writes;
   if (hardware->speeds.disk_is_fair) {

@@ -85,6 +85,7 @@ class FakeDisk final : public Disk {
   int hangs = 0;                  // No call returns unless this is 0.
   int sync_hangs = 0;             // Nor does a sync unless this is.
   int64_t microseconds_per_call = 0;
+  Duration sync_time{};          // On top of that.
   Hardware* hardware = nullptr;  // Without it, bytes take no time.
 
   // The run fails if a task of this queue makes a call itself, later than at `started`.

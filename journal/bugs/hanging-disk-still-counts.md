@@ -26,3 +26,19 @@ I did not try to void the copies at the first news of a stall. The stalls of dis
 
 **The last gap.** In 0.5.0, while most disks stalled, a load did not wait for one that had ended a stall in the last minute. If they then hung, it counted their copies.
 Both exceptions are deleted, so only a passed test proves a disk. A load on disks that are all that slow may now fail instead. See `tests/faults/test_slow_disks.py`.
+
+**Loads on disks that are all slow.** An independent tester (a model) measured that last change, with real processes and a tiny first load. With syncs of 6 s it took 170 s.
+With 11 to 13 s, it failed on five disks and took 587 s on three. There were two causes.
+
+| change, in the simulator on 3 and 5 machines | loads that end with syncs of 5 to 7 s | 8 to 10 s | 11 to 13 s |
+|---|---|---|---|
+| none | 6 of 6 | 5 of 6 | 1 of 6 |
+| both below | 6 of 6 | 6 of 6 | 6 of 6 |
+
+- The stalls were out of step, so each disk stood out now and then, and the client gave up its calls to it. Disks are now compared by whether they have stalled in the last 30 s.
+  That only delays the verdict that one hangs, and proves none.
+- A seal needs two tests and three syncs, and the client waited at most 32 s. After a failed seal it now waits 105 s, as it does for a join.
+
+I did not measure the two apart. Five real loads at 11 to 13 s then all ended, in 343, 355, 382, 548 and 681 s. In the slowest, the healer wrote the list anew every 41 s.
+My guess is that its next listing waits for its own write's syncs. A block's three syncs must still fit into 40 s. Disks that take 1 s for *every* call still fail loads in the simulator.
+The test is `ALoadEndsWhileAllDisksAreOnlySlow`.

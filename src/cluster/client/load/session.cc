@@ -130,8 +130,8 @@ Task<pb::SealReply> UploadSession::Seal(const pb::PartSummary& part, const pb::L
   *request.mutable_format() = part.format();
   request.set_in_place(part.in_place());
   *request.mutable_list() = list;
-  // Each failure earns more time, since the part's document may need a slow disk.
-  const Duration patience = (kSealPatience * (1 << std::min(seals_failed_++, 2))) +
+  // A seal that has failed may need slow disks, first for their tests and then for its document.
+  const Duration patience = (std::exchange(seal_failed_, true) ? kLoadSilenceMax : kSealPatience) +
                             (1s * (list.block().blob().size() / kMiB));
   list_bytes_ = list.block().blob().size();
   pb::SealReply reply;
@@ -139,7 +139,7 @@ Task<pb::SealReply> UploadSession::Seal(const pb::PartSummary& part, const pb::L
   const Result<> sealed = co_await Try(Post("/v1/uploads/seal", request, reply, patience));
   sealing_ = false;
   sealed.ThrowIfFailed();
-  seals_failed_ = 0;
+  seal_failed_ = false;
   co_return reply;
 }
 

@@ -107,8 +107,8 @@ class UploadSession {
   bool complained_ = false;
   Signal complaint_;
   bool sealing_ = false;
-  uint64_t list_bytes_ = 0;  // Of the last seal.
-  int seals_failed_ = 0;     // In a row.
+  uint64_t list_bytes_ = 0;   // Of the last seal.
+  bool seal_failed_ = false;  // The last one.
 };
 
 }  // namespace eshuf

@@ -100,7 +100,7 @@ void CompareDisks(Workers live, Norm& norm) {
   std::set<std::string_view> stalling;
   for (const Observed* worker : live) {
     machines.insert(worker->machine);
-    if (worker->disk_stalls) stalling.insert(worker->machine);
+    if (worker->disk_stalls || worker->disk_stalled_lately) stalling.insert(worker->machine);
   }
   norm.most_disks_stall = 2 * stalling.size() > machines.size();
   norm.all_disks_hang = std::ranges::all_of(

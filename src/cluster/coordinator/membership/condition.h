@@ -74,8 +74,9 @@ struct Observed {
   bool refuses_calls = false;  // Its heartbeats are then ignored, so its silence grows.
   bool disk_unwritable = false;
   bool disk_stalls = false;
-  bool disk_hangs = false;  // See disk_stalls.h.
-  double score = 0;         // See score.h.
+  bool disk_hangs = false;  // See disk_stalls.h, also for the next.
+  bool disk_stalled_lately = false;
+  double score = 0;  // See score.h.
   bool drained = false;
   bool gave_notice = false;
   bool maintained = false;

@@ -173,6 +173,7 @@ Observed Roster::Observe(const Member& member) const {
           .disk_unwritable = member.heartbeat.disk_unwritable(),
           .disk_stalls = member.heartbeat.disk_stalls(),
           .disk_hangs = member.disk_stalls.hangs(),
+          .disk_stalled_lately = member.disk_stalls.stalled_lately(),
           .score = member.score.At(host_->Now()),
           .drained = draining_.contains(member.id()) || drained_by_name,
           .gave_notice = member.gave_notice,
