@@ -37,3 +37,19 @@ The code for leaving went from about 650 lines to 430, the coordinator's side of
 | **The worker asks a coordinator, which first waits for a heartbeat of every live worker** | Chosen. The report must then be current for exactly those workers and runs. All questions that arrive during one look share the next, so etcd's load does not grow with the probes. |
 
 A probe therefore takes up to about a second. Missing spares do not fail it, since a busy cluster would never pass, and their loss costs only a rebuild.
+
+## What an independent tester (a model) tried
+
+**One loss.** The spares of an epoch whose dataset is in place cannot always be made again. After a machine's grace the report stayed current while they were copied, so `/readyz` passed,
+and the next machine took the epoch with it. I found that by reading and showed it in the simulator; on loopback the copies outran the probes. Missing spares now fail the probe while any dataset is in place.
+Counting only such epochs' spares would be finer, but needs a field in the healer's report.
+
+| on real nodes | result |
+|---|---|
+| Every disk of five machines in three racks destroyed in turn, with metadata hosts, a cache, files in place and an epoch without spares | All epochs were unchanged. Each step took 1 to 17 s. |
+| Steady jobs and loads | 60 of 60 probes passed. |
+| One of six machines replaced with notice every 10 s, and every 3 s | 20 of 35 probes passed, and 7 of 47. |
+| SIGTERM to all without `cluster stop`, then starts over two minutes | Nothing was lost. |
+| A node in maintenance without a coordinator | It waited, and stopped undrained once one was back. |
+
+The probe still never passes with one copy. A probe that passed there would let a rollout destroy data, so such a cluster has to choose `/healthz`. `cluster stop` now leaves an event if etcd answers.

@@ -2,12 +2,16 @@
 #include <gtest/gtest.h>
 
 #include <functional>
+#include <optional>
+#include <utility>
 
+#include "cluster/client/load/upload.h"
 #include "runtime/net/http_client.h"
 #include "sim/beds.h"
 #include "sim/departures.h"
 #include "sim/operations.h"
 #include "sim/script.h"
+#include "sim/source_files.h"
 
 namespace eshuf::sim {
 namespace {
@@ -41,6 +45,29 @@ Task<> ReplaceEveryDisk(Cluster& cluster, ApiClient& api) {
 TEST(Readiness, PacesARolloutThatDestroysEveryDisk) {
   for (const uint32_t machines : {3, 7})
     PlaySeeds({.machines = machines, .coordinators = 3}, ReplaceEveryDisk);
+}
+
+// The links are so slow that the spares take far longer than the dataset's document.
+Task<> LoseMachinesWithoutTheFiles(Cluster& cluster, ApiClient& api) {
+  const Records records = IncompressibleRecords(2'000'000);
+  std::optional<SourceFiles> source(std::in_place, records, 1, 1);
+  const Inputs inputs = ListInputs(source->parts().front(), "lines");
+  AddOptions options{.dataset = "data"};
+  co_await AddFiles(api, std::move(options), inputs, /*in_place=*/true);
+  co_await TimeJob(api, "data", "1");
+  source.reset();
+  const size_t segments = PlacesOf(cluster, "/s-").size();
+  for (size_t machine = 3; machine < cluster.plan.machines; ++machine) {
+    Destroy(cluster, machine);
+    co_await Within(cluster.client, 5min, "the probe", AwaitReady(cluster, 0));
+    const Places places = PlacesOf(cluster, "/s-");
+    EXPECT_EQ(places.size(), segments);
+    for (const auto& [path, holders] : places) EXPECT_GE(holders.size(), 2) << path;
+  }
+}
+
+TEST(Readiness, WaitsForTheSparesOfAnEpochWhoseFilesInPlaceMayBeGone) {
+  PlaySeeds({.machines = 5, .links = {.bytes_per_second = 100'000}}, LoseMachinesWithoutTheFiles);
 }
 
 Task<> ProbeJustAfterALoss(Cluster& cluster, ApiClient& api) {

@@ -119,6 +119,7 @@ def test_cluster_stop_names_what_it_did_not_reach_and_needs_no_quorum(start):
 def test_only_the_administrator_stops_a_cluster(cluster, name):
     assert add_team(cluster, name).request("POST", "/v1/cluster/stop", {}).status == 403
     assert cluster.json("cluster", "stop")["unreached"] == []
+    assert "cluster.stop" in [event["action"] for event in cluster.json("events")["events"]]
 
 
 def test_a_host_stays_while_drains_need_its_member_of_etcd(start):

@@ -150,9 +150,13 @@ class Notices {
   }
 
   // The stop is stored nowhere, and is told only during this call. So it needs no quorum, and a
-  // node that starts afterwards drains again.
+  // node that starts afterwards drains again. Without a quorum, it leaves no event.
   Task<HttpResponse> Stop(const ApiCall& call) {
     CheckFields(call.Json(), {});
+    Catalog& catalog = coordinator_->catalog;
+    const MetaTransaction note = catalog.events.Note(ClusterEvent(call.actor(), "stop", ""));
+    (void)co_await Try(
+        Within(*host_, kNoticeMetadataPatience, "the event", catalog.meta.Commit(note)));
     std::vector<std::string> unreached;
     if (coordinator_->options.has_nodes) {
       const Semaphore::Permit turn = co_await stopping_.Acquire();

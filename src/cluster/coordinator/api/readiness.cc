@@ -18,7 +18,6 @@ namespace {
 // A worker that has just died is taken for dead within a look, and the asker outwaits a look.
 constexpr Duration kLookPatience = kDeadAfter + 1500ms;
 
-// Missing spares do not count: a busy cluster always lacks some, and they can be made again.
 std::string ProblemIn(const HealingStatus& status) {
   const HealingReport& report = status.report;
   const auto waits = [](const auto& drain) { return !drain.second.waits_for.empty(); };
@@ -28,6 +27,13 @@ std::string ProblemIn(const HealingStatus& status) {
   if (report.dataset_copies_missing != 0) return "datasets lack copies";
   if (std::ranges::any_of(status.drains, waits)) return "a drain has not ended";
   return "";
+}
+
+// Other spares are not waited for: a busy cluster always lacks some, and they can be made again.
+// Files in place may have changed, and the healer's report does not say whose spares are missing.
+Task<bool> AnyDatasetIsInPlace(MetaStore& meta) {
+  const auto datasets = co_await ListRecords<pb::DatasetRecord>(meta, keys::Of(keys::kDatasets));
+  co_return std::ranges::any_of(datasets, [](auto& one) { return one->contents().in_place(); });
 }
 
 class ReadinessService {
@@ -80,7 +86,10 @@ class ReadinessService {
     const HealingStatus status = co_await ReadReport(meta, *roster_, copies);
     if (roster_->MachinesWritable() < roster_->CopiesOwed(copies))
       co_return "too few machines take data";
-    co_return ProblemIn(status);
+    if (std::string problem = ProblemIn(status); !problem.empty()) co_return problem;
+    if (status.report.left.copies_missing != 0 && co_await AnyDatasetIsInPlace(meta))
+      co_return "epochs lack spares, and files in place may have changed";
+    co_return "";
   }
 
   // A worker that died just before `since` still seems live, and the healer's report still current.
