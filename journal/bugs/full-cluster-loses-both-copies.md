@@ -12,3 +12,12 @@ On M machines, two hold both copies of 2 / (M (M - 1)) of the segments on averag
 machines, 12.5% on six, and nothing to speak of on 100. A rebuild could instead have deleted other spares, which needs an exception to the rule that no wanted copy is deleted.
 
 **Test.** `test_a_full_cluster_rebuilds_epochs_that_have_lost_their_spares_too` in `tests/faults/test_room_for_rebuilds.py`.
+
+**Cost.** An independent tester (a model) filled real clusters with epochs until a job waited. Three, four and six machines were then 58%, 76% and 87% full. Six machines in racks gave this:
+
+| machines in each rack | 3, 3 | 2, 2, 2 | 2, 2, 1, 1 | 3, 2, 1 | 4, 1, 1 |
+|---|---|---|---|---|---|
+| full | 91% | 59% | 68% | 42% | 42% |
+| in 0.5.0 | | 92% | | 91% | 94% |
+
+With three racks, the smallest must be able to hold every epoch, so most of that is the price of the promise.
