@@ -154,6 +154,7 @@ To understand the design, read the first entry of each group, in this order.
 |---|---|
 | [saying-stop](saying-stop.md) | The operator says that a cluster stops, nodes no longer guess it, and a probe says when the next machine may go. |
 | [simulator](simulator.md) | Faults are tied to moments, not to times, and planted bugs show that it notices. |
+| [simulated-fleets](simulated-fleets.md) | Stalls, unequal machines and churn in virtual time cost about what they cost real processes. |
 | [rare-seeds](rare-seeds.md) | What long sweeps found, and where the simulator itself was wrong. |
 | [fault-testing](fault-testing.md) | Clients are recorded under faults, and the record is checked against the promises. |
 | [promises-checked](promises-checked.md) | Each promise of 0.4.0 and its check. Overlapping faults under 32 teams showed four bugs, and no loss. |

@@ -1,11 +1,11 @@
 add_library(eshuf_fakes STATIC EXCLUDE_FROM_ALL
-  cluster.cc fake_disk.cc fake_etcd.cc fake_network.cc process.cc world.cc)
+  cluster.cc fake_disk.cc fake_etcd.cc fake_network.cc fleets.cc process.cc world.cc)
 target_include_directories(eshuf_fakes PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(eshuf_fakes PUBLIC eshuf_client eshuf_coordinator eshuf_worker)
 
 add_library(eshuf_simulation STATIC EXCLUDE_FROM_ALL
   faults.cc ledger.cc operations.cc reads.cc record_source.cc reference.cc scenario.cc simulation.cc
-  source_files.cc strikes.cc users.cc)
+  fleet_player.cc source_files.cc strikes.cc users.cc)
 target_link_libraries(eshuf_simulation PUBLIC eshuf_fakes)
 
 add_executable(simulate EXCLUDE_FROM_ALL main.cc mass_loss.cc sweep.cc)
@@ -16,12 +16,16 @@ add_executable(scenario_test EXCLUDE_FROM_ALL beds.cc churn.cc departures.cc scr
 target_link_libraries(scenario_test PRIVATE eshuf_simulation GTest::gmock_main)
 
 add_executable(full_job EXCLUDE_FROM_ALL full_job.cc meter.cc stand_in.cc stand_in_blobs.cc
-  stand_in_load.cc)
+  stand_in_load.cc stand_in_pace.cc)
 target_link_libraries(full_job PRIVATE eshuf_fakes)
 
 add_executable(fault_times EXCLUDE_FROM_ALL beds.cc fault_times.cc store_link.cc)
 target_link_libraries(fault_times PRIVATE eshuf_simulation)
 target_link_options(fault_times PRIVATE LINKER:--wrap=pread)
+
+add_executable(unsteady EXCLUDE_FROM_ALL beds.cc store_link.cc unsteady.cc)
+target_link_libraries(unsteady PRIVATE eshuf_simulation)
+target_link_options(unsteady PRIVATE LINKER:--wrap=pread)
 
 add_executable(crowd EXCLUDE_FROM_ALL beds.cc crowd.cc)
 target_link_libraries(crowd PRIVATE eshuf_simulation)
@@ -53,8 +57,11 @@ if(ESHUF_SANITIZE)
 else()
   add_test(NAME simulator COMMAND simulate --seeds 900 --repeats 50 --reach-all)
   # Its meter replaces operator new, as the sanitizers do.
-  add_dependencies(unit_tests full_job)
+  add_dependencies(unit_tests full_job unsteady)
   add_test(NAME crowd COMMAND crowd)
   add_test(NAME mass_loss COMMAND simulate --first 1000000000 --seeds 100 --repeats 5)
   add_test(NAME full_job COMMAND full_job --workers 10 --upkeep)
+  add_test(NAME full_job_unsteady COMMAND full_job --workers 24 --loaded --fleet both)
+  add_test(NAME unsteady
+    COMMAND unsteady borrowed disks cores spot noticed:3 doubling --workers 8 --seconds 4 --limit 20)
 endif()

@@ -204,7 +204,7 @@ class FaultTimes {
     co_await cluster_.client.Sleep(5s);
     CHECK(bed_.cluster.hardware.has_value());
     const uint64_t links = bed_.cluster.machines * bed_.cluster.hardware->link_bytes_per_second;
-    ChargeForSourceReads(cluster_, static_cast<uint64_t>(options_.store * links));
+    source_reads_.emplace(cluster_, static_cast<uint64_t>(options_.store * links));
   }
 
   Task<> LogUse() {
@@ -341,6 +341,7 @@ class FaultTimes {
   Bed bed_;
   std::optional<SourceFiles> source_;
   Cluster cluster_;
+  std::optional<SourceReads> source_reads_;
   ApiClient api_;
   const RunQueue* driver_ = nullptr;
   double first_seconds_ = 0;

@@ -12,6 +12,7 @@
 #include "cluster/coordinator/catalog/catalog.h"
 #include "cluster/protocol/ids.h"
 #include "sim/cluster.h"
+#include "sim/fleets.h"
 #include "sim/meter.h"
 #include "sim/stand_in.h"
 #include "sim/stand_in_load.h"
@@ -29,6 +30,9 @@ struct Size {
   bool is_cache = false;
   bool with_upkeep = false;
   bool with_jobs = true;
+  std::string fleet;
+  uint64_t seed = 1;
+  double limit = 8;
 
   [[nodiscard]] uint64_t Records() const {
     return gb_each * 1'000'000'000 / kStandInRecordBytes * workers;
@@ -70,8 +74,8 @@ class FullJob {
     co_await host.Sleep(2s);
     fmt::print("The links allow a job {:.1f} s. Seconds leave out the coordinator's CPU time.\n\n",
                Seconds(size_.LinkTime()));
-    fmt::print("{:28}{:>9}{:>9}{:>9}{:>9}{:>9}{:>10}{:>11}{:>10}\n", "step", "seconds", "CPU s",
-               "on loop", "stall", "offload", "messages", "bytes", "heap");
+    fmt::print("{:28}{:>9}{:>9}{:>9}{:>9}{:>9}{:>10}{:>11}{:>10}{:>7}\n", "step", "seconds",
+               "CPU s", "on loop", "stall", "offload", "messages", "bytes", "heap", "busy");
     co_await Measure("idle", host.Sleep(10s));
     StandInLoad load(cluster_, api_, commons_, workers_, size_.Records(), size_.parts);
     if (size_.is_cache) {
@@ -83,7 +87,7 @@ class FullJob {
     if (size_.with_upkeep) {
       co_await Measure("deleting a failed load", UntilDeleted(load.LeaveStrays()));
     }
-    if (size_.with_jobs) co_await RunJobs();
+    if (size_.with_jobs) co_await (size_.fleet.empty() ? RunJobs() : RunJobOnFleet());
     if (size_.with_upkeep) co_await RunUpkeep();
     fmt::print("\n{}connections at once: {}\n", facts_,
                coordinator_->process.network().streams_open_max);
@@ -115,6 +119,40 @@ class FullJob {
     }
   }
 
+  Task<> RunJobOnFleet() {
+    Host& host = cluster_.client;
+    const double steady_seconds = Seconds(size_.LinkTime());
+    const FleetSetting setting{.machines = size_.workers,
+                               .steady_seconds = steady_seconds,
+                               .horizon_seconds = size_.limit * steady_seconds,
+                               .seed = size_.seed};
+    const std::vector<Life> fleet = PlanFleet(size_.fleet, setting);
+    const FleetClock clock{.submit = host.Now()};
+    TaskGroup lives(host);
+    for (size_t index = 0; index < fleet.size(); ++index) {
+      if (fleet[index].notice < kNever) world_->Fail("stand-ins give no notice");
+      lives.Spawn(Live(index, fleet[index], clock));
+    }
+    co_await Measure("job", Race(host, Shuffle("first"), Until(clock.At(setting.horizon_seconds))));
+    lives.Cancel();
+    const double seconds = clock.MomentOf(host.Now());
+    const double ideal = IdealSeconds(fleet, setting);
+    fmt::print("\n{}: the ideal is {:.1f} s, and the job {} {:.2f} times that.\n", size_.fleet,
+               ideal, epochs_ > 0 ? "took" : "was given up after", seconds / ideal);
+    if (epochs_ == 0) world_->Fail("the job has not committed");
+  }
+
+  Task<> Live(size_t index, const Life& life, FleetClock clock) {
+    if (life.joins > 0) co_await Until(clock.At(life.joins));
+    if (index >= workers_.size()) AddWorkers(index + 1 - workers_.size());
+    workers_[index].Live(life, clock);
+    co_await Until(clock.At(life.destroyed));
+    workers_[index].Kill();
+  }
+
+  // By the clock of the stand-ins.
+  Task<> Until(Instant due) { return cluster_.client.Sleep(due - cluster_.client.Now()); }
+
   Task<> RunUpkeep() {
     if (epochs_ > 0) co_await Measure("making spares", UntilWhole(10s));
     coordinator_->Halt(/*power_lost=*/false);
@@ -135,10 +173,12 @@ class FullJob {
     const Instant began = world_->now();
     co_await step;
     const Usage usage = ReadMeter();
-    fmt::print("{:28}{:9.1f}{:9.2f}{:9.2f}{:9.3f}{:9.3f}{:10}{:>11}{:>10}\n", name,
-               Seconds(world_->now() - began), Seconds(usage.cpu), Seconds(usage.loop_cpu),
-               Seconds(usage.longest_stall), Seconds(usage.longest_offload), network.writes,
-               FormatSize(network.bytes), FormatSize(usage.heap_bytes_max));
+    fmt::print(
+        "{:28}{:9.1f}{:9.2f}{:9.2f}{:9.3f}{:9.3f}{:10}{:>11}{:>10}{:6.0f}%\n", name,
+        Seconds(world_->now() - began), Seconds(usage.cpu), Seconds(usage.loop_cpu),
+        Seconds(usage.longest_stall), Seconds(usage.longest_offload), network.writes,
+        FormatSize(network.bytes), FormatSize(usage.heap_bytes_max),
+        100 * Seconds(usage.loop_cpu) / Seconds(std::max<Duration>(world_->now() - began, 1ms)));
     static_cast<void>(std::fflush(stdout));
     for (const auto& [what, count] : std::exchange(commons_.counts, {})) {
       facts_ += fmt::format("{}: {}: {}\n", name, what, count);
@@ -242,6 +282,14 @@ int Main(int argc, char** argv) {
   app.add_flag("--cache", size.is_cache, "Put it there as a cache, and kill a tenth in a job");
   app.add_flag("!--no-jobs", size.with_jobs, "Run no job");
   app.add_flag("--upkeep", size.with_upkeep, "Also delete, restart, heal, even out and remove");
+  app.add_option("--fleet", size.fleet, "Run only one job, on this fleet, against the ideal")
+      ->check(WhyNoFleet)
+      ->excludes("--crowd", "--upkeep", "--no-jobs");
+  app.add_option("--seed", size.seed, "Of the fleet")->capture_default_str();
+  app.add_option("--limit", size.limit, "Give that job up after so many steady ideals")
+      ->capture_default_str()
+      ->check(CLI::PositiveNumber);
+  app.footer(DescribeFleets());
   app.add_flag("--verbose", verbose, "Print the coordinator's log");
   CLI11_PARSE(app, argc, argv);
 

@@ -15,18 +15,21 @@ std::function<void(uint64_t bytes)>& OnRead() {
 
 }  // namespace
 
-const Device& ChargeForSourceReads(Cluster& cluster, uint64_t store_bytes_per_second) {
-  static Device store(store_bytes_per_second);
-  OnRead() = [&cluster, &world = cluster.world](uint64_t bytes) {
+SourceReads::SourceReads(Cluster& cluster, uint64_t store_bytes_per_second, bool over_links)
+    : store_(store_bytes_per_second) {
+  CHECK(!OnRead());
+  OnRead() = [this, over_links, &cluster, &world = cluster.world](uint64_t bytes) {
     for (Server* worker : cluster.Workers()) {
       if (&worker->process != world.running() || world.offloaded == nullptr) continue;
       Instant& done = world.offloaded->disk_done;
-      done = std::max({done, store.Serve(world.now(), bytes),
-                       worker->disk.hardware->link_in.Serve(world.now(), bytes)});
+      done = std::max(done, store_.Serve(world.now(), bytes));
+      if (over_links)
+        done = std::max(done, worker->disk.hardware->link_in.Serve(world.now(), bytes));
     }
   };
-  return store;
 }
+
+SourceReads::~SourceReads() { OnRead() = nullptr; }
 
 }  // namespace eshuf::sim
 

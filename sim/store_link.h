@@ -8,8 +8,19 @@
 
 namespace eshuf::sim {
 
-// From now on, each byte passes the reader's link, and that of a store which all share. Returns the
-// store's. Call it once.
-const Device& ChargeForSourceReads(Cluster& cluster, uint64_t store_bytes_per_second);
+// While this lives, each byte passes the link of a store which all share. With `over_links` it
+// passes the reader's link too. Only one may live at a time.
+class SourceReads {
+ public:
+  SourceReads(Cluster& cluster, uint64_t store_bytes_per_second, bool over_links = true);
+  SourceReads(const SourceReads&) = delete;
+  SourceReads& operator=(const SourceReads&) = delete;
+  ~SourceReads();
+
+  [[nodiscard]] uint64_t bytes() const { return store_.bytes_served; }
+
+ private:
+  Device store_;
+};
 
 }  // namespace eshuf::sim
