@@ -98,8 +98,9 @@ def test_loads_at_once_leave_room_for_a_segment_on_small_disks(cluster, tmp_path
         for number in range(8):
             add = cluster.start("dataset", "add", f"more-{number}", path, "--format=fixed:1000")
             stack.callback(stack.enter_context(add).kill)
+        # They stop within a block of 1.3 MB of the room that is kept, which is up to 4.2 MB.
         wait_until(
-            lambda: max(map(cluster.free_bytes, cluster.workers)) < 4e6, "the disks are full"
+            lambda: max(map(cluster.free_bytes, cluster.workers)) < 6e6, "the disks are full"
         )
         time.sleep(1)  # The loads go on trying.
         for worker in cluster.workers:
