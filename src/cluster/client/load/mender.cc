@@ -44,7 +44,6 @@ Task<> Mender::KeepMending() {
   const Duration period = MendingPeriod(session_->request().parts());
   for (std::set<const pb::LoadedBlock*> before;;) {
     co_await host.Sleep(period);
-    session_->Complain();  // So that the next round has a new grant, even if the pipe is idle.
     std::vector<pb::LoadedBlock*> blobs = BlobsThat(&Mender::LacksCopies);
     const auto earlier = std::exchange(before, {blobs.begin(), blobs.end()});
     std::erase_if(blobs, [&](const pb::LoadedBlock* one) { return !earlier.contains(one); });
@@ -56,6 +55,9 @@ Task<> Mender::KeepMending() {
     }
     co_await Race(host, RenewReceipts(), host.Sleep(kChoreTimeMax));
     (void)co_await Try(Race(host, GiveBackSurplus(), host.Sleep(kChoreTimeMax)));
+    // The next round needs a new grant even if the pipe is idle, and the chores may have taken
+    // long.
+    session_->Complain();
   }
 }
 
