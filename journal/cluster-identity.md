@@ -30,8 +30,27 @@ They never overrule an id, so a new secret or new hosts cost nothing.
 - The same secret: heard, and the cluster answers 503 until a restore. A restore refuses if it would have to choose between two ids. `--afresh` also refuses if the only
   folders with an id come from other hosts and most folders are new.
 
-Still possible: a new cluster with the same secret, at least half of whose workers are lent, and an operator who says `--afresh`. That looks exactly like a move to new hosts.
-Drawing a new id at `--afresh` would close it, but the old etcd disks could then never be put back. A backup that is restored beside its running cluster also makes a second one with the same id.
+## A copy of a cluster
+
+At first, a backup that was restored beside its running cluster gave a second one with the same id, and so did `--afresh` with mostly lent workers. An independent tester (a model) lent one worker
+of four to such a copy, removed an epoch there, and sent the worker home. The original, which had once been restored, removed the epoch too.
+
+No restore can tell a copy from a move, so the rule works one way: a restore that hears no folder of its own hosts adds one to the id, and a cluster admits earlier counts only.
+
+| option | why not |
+|---|---|
+| A new id at each such restore | Workers that were off would be shut out. |
+| Believe removals only from most machines | A copy's withdrawn tokens and datasets travel by other lists, and its running cluster would still share the id. |
+| A list of former ids | The next restore of the same backup would not know the folders. |
+
+The price is a manual step after a move to other hosts and back. Two copies of one backup still get the same id.
+
+## What else the tester found
+
+- One metadata host that had become another cluster with the same secret ended every worker of its former cluster, again and again. A worker now ends only when all its coordinators refuse it.
+- A restore under a new secret needs empty coordinators' folders, which the manual now says.
+- These held on real processes of 0.5.0 with data: upgrades at once and node by node, with two extra voters that were gone or still ran, and an old backup while the last old worker was off.
+  So did the manual's recovery from an id that was drawn by mistake. A folder of 0.5.0 that was upgraded while lent was refused at home, which kept its epoch.
 
 ## Where it is checked
 

@@ -59,6 +59,12 @@ def ids_in(folder):
     return sorted(path.name.split("-")[1] for path in folder.glob("*/cluster-*"))
 
 
+def change_secret(nodes):
+    nodes.secret.write_text("another secret of enough bytes")
+    token = nodes.run("token", "--secret-file", nodes.secret)
+    nodes.environment["ESHUF_TOKEN"] = token.decode().strip()
+
+
 def lend(owner, borrower):
     """The second node of each takes its folder along."""
     halt(owner, 1)
@@ -102,6 +108,99 @@ def test_a_new_cluster_with_the_same_secret_takes_no_id_from_a_lent_worker(start
     await_problem(theirs, "Stop any that were lent")
     assert "other metadata hosts" in theirs.fail("restore", "--afresh")
     assert "metadata is empty" in theirs.fail("orphans", "--remove")
+
+
+def restore_in_place(nodes, backup, workers):
+    halt(nodes, 0)
+    shutil.rmtree(nodes.folder / "n0/etcd-0")
+    nodes.launch(0)
+    nodes.await_workers(workers)
+    return nodes.attempt("restore", backup)
+
+
+def test_a_worker_brings_no_removal_home_from_a_restored_copy(start, tmp_path):
+    ours = start("ours", 2)
+    copy = start("copy", 1, secret=ours.secret)
+    job, backup = commit_epoch(ours, ours.folder), tmp_path / "backup.json"
+    ours.run("backup", backup)
+    assert restore_in_place(ours, backup, workers=2).returncode == 0
+    copy.run("restore", backup)
+    lend(ours, copy)
+    copy.await_workers(2)
+    copy.run("rm", job)
+    wait_until(lambda: ids_in(copy.folder / "n1") == [health(copy)["cluster"]], "it has that id")
+    lend(copy, ours)
+    await_problem(ours, "belong to another cluster")
+    assert_epoch(ours, job, ours.folder)
+
+    assert "copy of this cluster" in restore_in_place(ours, backup, workers=2).stderr
+    halt(ours, 1)
+    wait_until(lambda: ours.attempt("restore", backup).returncode == 0, "it is not heard")
+    assert [one["job"] for one in ours.json("jobs")["jobs"]] == [job]
+
+
+def test_a_cluster_moves_to_another_host_and_back_by_one_backup(start, tmp_path):
+    def move(old, new):
+        shutil.rmtree(nodes.folder / f"n{old}/etcd-0")
+        nodes.hosts = [nodes.host(new)]
+        nodes.environment["ESHUF_URL"] = f"http://{nodes.host(new)}:7400"
+        nodes.launch(new)
+        nodes.await_workers(1)
+        nodes.run("restore", tmp_path / "backup.json")
+        nodes.launch(old)
+        nodes.await_workers(2)
+        nodes.run("cat", job)
+        own = health(nodes)["cluster"]
+        wait_until(lambda: own in ids_in(nodes.folder / f"n{old}"), "the late worker has the id")
+
+    nodes = start("ours", 2)
+    job = commit_epoch(nodes, nodes.folder)
+    nodes.run("backup", tmp_path / "backup.json")
+    halt(nodes, 0, 1)
+    move(0, 1)
+    halt(nodes, 0, 1)
+    for file in nodes.folder.glob("n*/worker-0/cluster-*"):
+        file.unlink()
+    move(1, 0)
+    assert_epoch(nodes, job, nodes.folder)
+
+
+def test_a_backup_is_restored_under_a_new_secret(start, tmp_path):
+    nodes = start("ours", 2)
+    job = commit_epoch(nodes, nodes.folder)
+    nodes.run("backup", tmp_path / "backup.json")
+    halt(nodes, 0, 1)
+    for name in "etcd-0", "coordinator-0":
+        shutil.rmtree(nodes.folder / "n0" / name)
+    change_secret(nodes)
+    for index in range(2):
+        nodes.launch(index)
+    await_problem(nodes, "belong to another cluster")
+    nodes.run("restore", tmp_path / "backup.json")
+    nodes.await_workers(2)
+    assert_epoch(nodes, job, nodes.folder)
+
+
+def test_workers_outlast_a_metadata_host_that_has_gone_to_another_cluster(start):
+    ours = start("ours", 3, named=3)
+    job = commit_epoch(ours, ours.folder)
+    halt(ours, 0, 1, 2)
+    shutil.rmtree(ours.folder / "n2")
+    three, ours.hosts = ours.hosts, ours.hosts[2:]
+    ours.environment["ESHUF_URL"] = f"http://{three[2]}:7400"
+    ours.launch(2)
+    ours.await_workers(1)
+    ours.run("team", "add", "first")
+    ours.hosts = three
+    ours.environment["ESHUF_URL"] = f"http://{three[0]}:7400"
+    for index in range(2):
+        ours.launch(index)
+    log = ours.folder / "n0.log"
+    wait_until(lambda: "the folder of" in log.read_text(), "that host refuses the worker")
+    assert "worker-0 exited" not in log.read_text()
+    ours.await_workers(2)
+    assert_epoch(ours, job, ours.folder)
+    assert "worker-0 exited" not in log.read_text()
 
 
 def test_a_coordinators_folder_is_refused_by_another_cluster(start_cluster):
@@ -165,9 +264,7 @@ def test_a_cluster_keeps_its_folders_under_a_new_secret(start):
     nodes = start("ours", 2)
     job = commit_epoch(nodes, nodes.folder)
     halt(nodes, 0, 1)
-    nodes.secret.write_text("another secret of enough bytes")
-    token = nodes.run("token", "--secret-file", nodes.secret)
-    nodes.environment["ESHUF_TOKEN"] = token.decode().strip()
+    change_secret(nodes)
     for index in range(2):
         nodes.launch(index)
     nodes.await_workers(2)

@@ -49,7 +49,8 @@ Error ForeignFolder(const pb::FolderClaim& claim, std::string_view instead) {
 FolderIdentity::FolderIdentity(Host& host, Disk& disk, std::string process, pb::ClusterMarks marks)
     : host_(&host), disk_(&disk), marks_(std::move(marks)) {
   for (const std::string& name : disk.List("")) {
-    if (auto claim = ClaimIn(name)) claim_ = *std::move(claim);
+    auto claim = ClaimIn(name);
+    if (claim && claim->cluster() >= claim_.cluster()) claim_ = *std::move(claim);
   }
   stored_name_ = FileName();
   claim_.set_process(std::move(process));
@@ -63,7 +64,7 @@ std::string FolderIdentity::FileName() const {
 
 void FolderIdentity::Learn(uint64_t cluster) {
   if (cluster == 0) return;
-  if (claim_.cluster() != 0 && claim_.cluster() != cluster) {
+  if (claim_.cluster() != 0 && !Continues(cluster, claim_.cluster())) {
     throw ForeignFolder(claim_, fmt::format("and this is {:016x}", cluster));
   }
   claim_.set_cluster(cluster);
@@ -87,7 +88,7 @@ Task<> FolderIdentity::KeepStored() {
   }
 }
 
-// The new name is safe before the old one goes. Both have the same id.
+// The new name is safe before the old one goes. Of two, the later id counts.
 void FolderIdentity::Store(const std::string& name) {
   disk_->Create(name)->Sync();
   disk_->SyncFolder("");

@@ -14,6 +14,15 @@
 
 namespace eshuf {
 
+// The low bits of an id count the restores that may have left the earlier cluster running. The
+// origin is the id without them.
+constexpr uint64_t OriginOf(uint64_t cluster) { return cluster & ~uint64_t{0xffff}; }
+
+// Whether `cluster` is `earlier`, or has taken over from it.
+constexpr bool Continues(uint64_t cluster, uint64_t earlier) {
+  return OriginOf(cluster) == OriginOf(earlier) && cluster >= earlier;
+}
+
 // The marks of a process that has this secret, and these coordinators in any order.
 pb::ClusterMarks MarksOf(std::string_view secret, std::vector<std::string> coordinators);
 
@@ -28,7 +37,8 @@ class FolderIdentity {
 
   [[nodiscard]] const pb::FolderClaim& claim() const { return claim_; }
 
-  // Takes the id from the metadata, unless it is 0. Throws kConflict if the folder has another.
+  // Takes the id from the metadata, unless it is 0. Throws kConflict if it does not continue the
+  // folder's.
   void Learn(uint64_t cluster);
 
   // As Learn, but gives the disk a moment to store it.

@@ -24,6 +24,13 @@ Task<> CoordinatorLink::ThrowOnceSilent(size_t index) {
   throw Error(ErrorKind::kUnavailable, "{}: it answers no heartbeats", peers_[index].address());
 }
 
+// One host that has gone to another cluster must not end the workers of this one.
+void CoordinatorLink::NoteForeign(size_t index, const Error& refusal) {
+  refusing_.insert(index);
+  if (refusing_.size() == peers_.size()) throw Error(refusal);
+  if (favourite_ == index) favourite_ = (index + 1) % peers_.size();
+}
+
 Task<> CoordinatorLink::SendHeartbeats(std::function<pb::Heartbeat()> describe) {
   co_await ForEach(rpc_->host(), peers_.size(), peers_.size(), [&](size_t index) {
     return AtPriority(rpc_->host(), Priority::kInteractive, SendHeartbeatsTo(index, describe));
@@ -39,7 +46,7 @@ Task<> CoordinatorLink::SendHeartbeatsTo(size_t index,
     heartbeat.set_is_twin(is_twin_);
     Result<pb::HeartbeatReply> reply =
         co_await Try(rpc_->Ask<pb::HeartbeatReply>(peers_[index], heartbeat, 3s));
-    if (reply.Is(ErrorKind::kConflict)) throw Error(reply.error());
+    if (reply.Is(ErrorKind::kConflict)) NoteForeign(index, reply.error());
     if (reply.ok() && !reply.value().refusal().empty()) {
       is_twin_ |= reply.value().is_twin();
       if (refusing_.insert(index).second) host.Log("worker_refused", "{}", reply.value().refusal());

@@ -38,15 +38,15 @@ class CoordinatorLink {
     }
   }
 
-  // Tells every coordinator what `describe` returns, until cancelled. Throws kConflict if one is of
-  // another cluster.
+  // Tells every coordinator what `describe` returns, until cancelled. Throws kConflict once all are
+  // of another cluster.
   Task<> SendHeartbeats(std::function<pb::Heartbeat()> describe);
 
   // It is given the cluster's id from each answer to a heartbeat.
   void set_on_cluster(std::function<void(uint64_t)> learn) { on_cluster_ = std::move(learn); }
 
-  // Whether a coordinator takes another process for this worker. Its folder is then a copy, and
-  // nothing that the cluster says is about that.
+  // Whether a coordinator takes another process for this worker, or is of another cluster. What it
+  // says is then not about this folder.
   [[nodiscard]] bool IsRefused() const { return !refusing_.empty(); }
 
   // By the coordinators' clock, so that a worker with a wrong one still honours passes.
@@ -65,6 +65,7 @@ class CoordinatorLink {
   }
 
   Task<> ThrowOnceSilent(size_t index);
+  void NoteForeign(size_t index, const Error& refusal);
   Task<> SendHeartbeatsTo(size_t index, const std::function<pb::Heartbeat()>& describe);
 
   RpcClient* rpc_;

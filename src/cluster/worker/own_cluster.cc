@@ -1,4 +1,5 @@
 // Keeps a worker away from its folder until a coordinator has said that it is of their cluster.
+#include <set>
 #include <string>
 #include <utility>
 
@@ -16,14 +17,17 @@ namespace {
 constexpr Duration kPatience = 3s;
 constexpr size_t kProbesMax = 16;
 
-Task<> AskUntilAnswered(RpcClient& rpc, std::string address, pb::FolderClaim claim) {
+// Throws once all the coordinators have refused, since one alone may have gone to another cluster.
+Task<> AskUntilAnswered(RpcClient& rpc, std::string address, pb::FolderClaim claim,
+                        std::set<std::string>& not_refusing) {
   pb::Peer peer;
   peer.set_address(std::move(address));
   Backoff pauses(20ms, kHeartbeatInterval / 2);
   for (std::string failing;; co_await rpc.host().Sleep(pauses.Next())) {
     const auto answer = co_await Try(rpc.Ask<pb::ClusterId>(peer, claim, kPatience));
     if (answer.ok()) co_return;
-    if (answer.Is(ErrorKind::kConflict)) throw Error(answer.error());
+    if (answer.Is(ErrorKind::kConflict)) not_refusing.erase(peer.address());
+    if (not_refusing.empty()) throw Error(answer.error());
     if (std::exchange(failing, answer.error().what()) != answer.error().what()) {
       rpc.host().Log("coordinator_unreachable", "{}: {}", peer.address(), failing);
     }
@@ -42,10 +46,11 @@ Task<> AwaitOwnCluster(Host& host, Disk& disk, Listener& http_listener, WorkerOp
   const FolderIdentity folder(host, disk, options.name, pb::ClusterMarks());
   if (folder.claim().cluster() == 0) co_return;
   RpcClient rpc(host, MakeClusterPass(options.secret), options.address, 1);
+  std::set<std::string> not_refusing(options.coordinators.begin(), options.coordinators.end());
   TaskGroup asking(host);
   asking.Spawn(ServeHttp(host, http_listener, AnswerMeanwhile, {.connections_max = kProbesMax}));
   for (const std::string& address : options.coordinators) {
-    asking.Spawn(AskUntilAnswered(rpc, address, folder.claim()));
+    asking.Spawn(AskUntilAnswered(rpc, address, folder.claim(), not_refusing));
   }
   co_await asking.JoinAny();
 }

@@ -105,7 +105,8 @@ Task<> ClusterIdentity::Settle() {
     const bool waits = co_await AbsentFoldersMayKnow(*coordinator_);
     std::optional<uint64_t> id = IdToTake(own, folders_->Claims());
     if (!id || (id == 0 && waits)) co_return;
-    if (id == 0) id = own.id_of_folder != 0 ? own.id_of_folder : coordinator_->host.Random() | 1;
+    if (id == 0) id = own.id_of_folder;
+    while (id == 0) id = OriginOf(coordinator_->host.Random());
     const std::string key = keys::Of(keys::kCluster);
     MetaTransaction naming{.conditions = {{key, 0}}, .puts = {{key, IdText(*id)}}};
     if (co_await coordinator_->catalog.meta.Commit(std::move(naming))) {
@@ -133,10 +134,11 @@ bool MayBeFirstUse(const HttpRequest& request) {
          (path == "/v1/uploads" || path == "/v1/teams" || path == "/v1/restore");
 }
 
-Task<> RequireOneCluster(CoordinatorContext& coordinator, const BackupEntries* first) {
+Task<> RequireOneCluster(CoordinatorContext& coordinator, BackupEntries* first) {
   std::optional<uint64_t> of_backup;
+  BackupEntries::iterator entry;
   if (first != nullptr) {
-    const auto entry = std::ranges::find(*first, keys::kCluster, &MetaTransaction::Put::key);
+    entry = std::ranges::find(*first, keys::kCluster, &MetaTransaction::Put::key);
     of_backup = entry == first->end() ? 0 : StoredId(entry->value);
   }
   co_await coordinator.fleet.roster.Settled();
@@ -146,6 +148,9 @@ Task<> RequireOneCluster(CoordinatorContext& coordinator, const BackupEntries* f
   own.id = id;
   const std::string objection = ObjectionToRestore(own, folders.Claims(), of_backup);
   if (!objection.empty()) throw Error(ErrorKind::kConflict, "nothing is restored: {}", objection);
+  if (of_backup.value_or(0) != 0) {
+    entry->value = IdText(IdAfterRestore(own, folders.Claims(), *of_backup));
+  }
 }
 
 }  // namespace eshuf

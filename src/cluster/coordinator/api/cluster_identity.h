@@ -36,7 +36,7 @@ class ClusterIdentity {
 bool MayBeFirstUse(const HttpRequest& request);
 
 // Throws kConflict if the restore would mix two clusters. `first` has the first entries of its
-// backup, and is null for a restore afresh.
-Task<> RequireOneCluster(CoordinatorContext& coordinator, const BackupEntries* first);
+// backup, whose id becomes that of the restored cluster. It is null for a restore afresh.
+Task<> RequireOneCluster(CoordinatorContext& coordinator, BackupEntries* first);
 
 }  // namespace eshuf

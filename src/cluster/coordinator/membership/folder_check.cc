@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "cluster/protocol/timing.h"
 #include "cluster/store/folder_identity.h"
@@ -23,6 +24,14 @@ std::map<uint64_t, std::vector<std::string>> ProcessesByCluster(ClaimSpan claims
     if (claim.cluster() != 0) processes[claim.cluster()].push_back(claim.process());
   }
   return processes;
+}
+
+std::set<uint64_t> OriginsOf(ClaimSpan claims) {
+  std::set<uint64_t> origins;
+  for (const pb::FolderClaim& claim : claims) {
+    if (claim.cluster() != 0) origins.insert(OriginOf(claim.cluster()));
+  }
+  return origins;
 }
 
 bool RanUnderTheseHosts(const OwnCluster& own, const pb::FolderClaim& claim) {
@@ -45,13 +54,26 @@ bool SeemLent(const OwnCluster& own, ClaimSpan claims, bool with_new) {
   return claiming > 0 && claiming < others;
 }
 
+// A restore believes what its workers remember, so none may be there that it would then refuse.
+std::string ObjectionToLaterFolders(ClaimSpan claims, uint64_t id) {
+  std::vector<pb::FolderClaim> later;
+  for (const pb::FolderClaim& claim : claims) {
+    if (claim.cluster() > id && Continues(claim.cluster(), id)) later.push_back(claim);
+  }
+  if (later.empty()) return "";
+  return fmt::format(
+      "some folders here have since run in a copy of this cluster, with other metadata hosts: {}. "
+      "Stop those. If the cluster had moved there, delete their files `cluster-*` and restart them",
+      DescribeClaims(later));
+}
+
 }  // namespace
 
 FolderVerdict JudgeFolder(const OwnCluster& own, const pb::FolderClaim& claim) {
   if (claim.cluster() == 0) return FolderVerdict::kAdmit;
   if (own.id != 0)
-    return claim.cluster() == own.id ? FolderVerdict::kAdmit : FolderVerdict::kRefuse;
-  if (claim.cluster() == own.id_of_folder) return FolderVerdict::kAdmit;
+    return Continues(own.id, claim.cluster()) ? FolderVerdict::kAdmit : FolderVerdict::kRefuse;
+  if (Continues(own.id_of_folder, claim.cluster())) return FolderVerdict::kAdmit;
   const bool same_secret = claim.marks().secret() == own.marks.secret();
   if (own.metadata == OwnCluster::Metadata::kUnread) {
     const bool fits = own.id_of_folder == 0 && same_secret && RanUnderTheseHosts(own, claim);
@@ -62,28 +84,42 @@ FolderVerdict JudgeFolder(const OwnCluster& own, const pb::FolderClaim& claim) {
   return fits ? FolderVerdict::kAdmit : FolderVerdict::kWait;
 }
 
+uint64_t IdAfterRestore(const OwnCluster& own, ClaimSpan claims, uint64_t former) {
+  uint64_t here = 0;
+  uint64_t latest = former;
+  for (const pb::FolderClaim& claim : claims) {
+    if (OriginOf(claim.cluster()) != OriginOf(former)) continue;
+    latest = std::max(latest, claim.cluster());
+    if (RanUnderTheseHosts(own, claim)) here = std::max(here, claim.cluster());
+  }
+  return here != 0 ? std::max(here, former) : latest + 1;
+}
+
 std::optional<uint64_t> IdToTake(const OwnCluster& own, ClaimSpan claims) {
-  const auto clusters = ProcessesByCluster(claims);
-  if (clusters.empty() || SeemLent(own, claims, false)) return 0;
-  return clusters.size() == 1 ? std::optional(clusters.begin()->first) : std::nullopt;
+  const std::set<uint64_t> origins = OriginsOf(claims);
+  if (origins.empty() || SeemLent(own, claims, false)) return 0;
+  if (origins.size() > 1) return std::nullopt;
+  return IdAfterRestore(own, claims, *origins.begin());
 }
 
 std::string ObjectionToRestore(const OwnCluster& own, ClaimSpan claims,
                                std::optional<uint64_t> of_backup) {
-  const auto clusters = ProcessesByCluster(claims);
+  const std::set<uint64_t> origins = OriginsOf(claims);
   if (const uint64_t id = of_backup.value_or(0); id != 0) {
-    if (own.id != 0 && own.id != id) {
+    if (own.id != 0 && !Continues(own.id, id)) {
       return fmt::format("the backup is of the cluster {:016x}, and the metadata of {:016x}", id,
                          own.id);
     }
-    if (clusters.empty() || clusters.contains(id)) return "";
+    if (origins.empty() || origins.contains(OriginOf(id))) {
+      return ObjectionToLaterFolders(claims, IdAfterRestore(own, claims, id));
+    }
     return fmt::format(
         "the backup is of the cluster {:016x}, and the folders here belong to {}. Restore a backup "
         "of that one, or start the backup's own workers",
         id, DescribeClaims(claims));
   }
   if (own.id != 0) return "";
-  if (clusters.size() > 1) {
+  if (origins.size() > 1) {
     return fmt::format("the folders here belong to several clusters: {}. Stop all but one's",
                        DescribeClaims(claims));
   }
@@ -93,7 +129,7 @@ std::string ObjectionToRestore(const OwnCluster& own, ClaimSpan claims,
         "Stop those, or empty them",
         DescribeClaims(claims));
   }
-  return "";
+  return ObjectionToLaterFolders(claims, IdToTake(own, claims).value_or(0));
 }
 
 std::string DescribeClaims(ClaimSpan claims) {
@@ -138,7 +174,7 @@ std::vector<pb::FolderClaim> FolderCheck::Recent(bool refused) const {
   return claims;
 }
 
-bool FolderCheck::AnyClaim() const { return !ProcessesByCluster(Claims()).empty(); }
+bool FolderCheck::AnyClaim() const { return !OriginsOf(Claims()).empty(); }
 
 void FolderCheck::DropSilent() {
   std::erase_if(heard_, [now = host_->Now()](const auto& one) {

@@ -33,6 +33,11 @@ enum class FolderVerdict : uint8_t { kAdmit, kWait, kRefuse };
 
 FolderVerdict JudgeFolder(const OwnCluster& own, const pb::FolderClaim& claim);
 
+// The id for restored metadata that had the id `former`. Unless some folder shows that the cluster
+// ran on these hosts, it may still run elsewhere, and must refuse any folder that has been here.
+uint64_t IdAfterRestore(const OwnCluster& own, std::span<const pb::FolderClaim> claims,
+                        uint64_t former);
+
 // The id for metadata that is in use and has none, given the claims that are not refused. It is 0
 // if a new one must be drawn, and has no value while the folders disagree.
 std::optional<uint64_t> IdToTake(const OwnCluster& own, std::span<const pb::FolderClaim> claims);

@@ -12,8 +12,8 @@ namespace {
 using Metadata = OwnCluster::Metadata;
 using Folders = std::vector<pb::FolderClaim>;
 
-constexpr uint64_t kOurs = 11;
-constexpr uint64_t kTheirs = 13;
+constexpr uint64_t kOurs = 11 << 16;
+constexpr uint64_t kTheirs = 13 << 16;
 
 OwnCluster Own(Metadata metadata, uint64_t id = 0, uint64_t id_of_folder = 0) {
   return {metadata, id, id_of_folder, MarksOf("secret", {"a", "b"})};
@@ -63,8 +63,26 @@ TEST(FolderCheck, AnUpgradeTakesNoIdFromALentFolder) {
 TEST(FolderCheck, OlderMetadataTakesTheIdOfItsFolders) {
   const OwnCluster own = Own(Metadata::kInUse);
   EXPECT_EQ(IdToTake(own, Folders{Folder(0), Folder(0), Folder(kOurs)}), kOurs);
-  EXPECT_EQ(IdToTake(own, Folders{NewFolder(), NewFolder(), Folder(kOurs, "x")}), kOurs);
+  EXPECT_EQ(IdToTake(own, Folders{NewFolder(), NewFolder(), Folder(kOurs, "x")}), kOurs + 1);
   EXPECT_EQ(IdToTake(own, Folders{Folder(kOurs), Folder(kTheirs)}), std::nullopt);
+}
+
+TEST(FolderCheck, ARestoreElsewhereTakesFoldersButGivesNoneBack) {
+  const OwnCluster empty = Own(Metadata::kEmpty);
+  EXPECT_EQ(IdAfterRestore(empty, Folders{NewFolder(), Folder(kTheirs)}, kOurs), kOurs + 1);
+  EXPECT_EQ(IdAfterRestore(empty, Folders{Folder(kOurs + 1, "x")}, kOurs), kOurs + 2);
+  EXPECT_EQ(JudgeFolder(Own(Metadata::kInUse, kOurs + 1), Folder(kOurs)), FolderVerdict::kAdmit);
+  EXPECT_EQ(JudgeFolder(Own(Metadata::kInUse, kOurs), Folder(kOurs + 1)), FolderVerdict::kRefuse);
+}
+
+TEST(FolderCheck, ARestoreInPlaceKeepsTheIdOfItsFoldersAndHearsNoneOfACopy) {
+  const OwnCluster empty = Own(Metadata::kEmpty);
+  EXPECT_EQ(IdAfterRestore(empty, Folders{Folder(kOurs)}, kOurs), kOurs);
+  EXPECT_EQ(IdAfterRestore(empty, Folders{Folder(kOurs), Folder(kOurs + 1)}, kOurs), kOurs + 1);
+  const Folders returned{Folder(kOurs), Folder(kOurs + 1, "x")};
+  EXPECT_NE(ObjectionToRestore(empty, returned, kOurs), "");
+  EXPECT_NE(ObjectionToRestore(empty, returned, 0), "");
+  EXPECT_NE(ObjectionToRestore(empty, returned, std::nullopt), "");
 }
 
 TEST(FolderCheck, NoRestoreMixesTwoClusters) {
