@@ -33,9 +33,11 @@ def restore_a_backup_from_before(part, cluster, folder):
 
 
 def retire_and_restore(cluster, workers, backup):
-    cluster.run("drain", *(one.name for one in workers), "--wait")
-    for worker in workers:
-        worker.wipe()
+    names = [one.name for one in workers]
+    cluster.run("drain", *names, "--wait")
+    for worker in cluster.workers:  # They may have been restarted.
+        if worker.name in names:
+            worker.wipe()
     restore(cluster, backup)
     cluster.shuffle("d", "--seed=1")
 

@@ -202,6 +202,10 @@ def main(program, port, rank, ranks, run, arguments):
         store = dist.TCPStore("127.0.0.1", port)
         dist.init_process_group("gloo", store=dist.PrefixStore(run, store), **place)
         dist.distributed_c10d._get_default_store = lambda: store
+        # A rank that ends while another is still connecting would fail that one.
+        joined = dist.PrefixStore(f"{run}-joined", store)
+        joined.set(str(rank), "")
+        joined.wait([str(other) for other in range(ranks)])
 
     place = {"rank": rank, "world_size": ranks}
     print(json.dumps(globals()[program](join, rank, **arguments)))
