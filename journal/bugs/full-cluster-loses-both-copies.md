@@ -21,3 +21,7 @@ machines, 12.5% on six, and nothing to speak of on 100. A rebuild could instead 
 | in 0.5.0 | | 92% | | 91% | 94% |
 
 With three racks, the smallest must be able to hold every epoch, so most of that is the price of the promise.
+
+**Still open.** That room does not yet keep the promise. With racks of 3, 2 and 1, the last disk filled with 14 segments still lost. With 2, 2 and 2, the two machines
+that were left made second copies of other segments, and 10 stayed lost. With four epochs, all were rebuilt once the lost racks were drained.
+Until that drain, under half of the machines are up, and only readers get segments rebuilt, as in 0.5.0. See `tests/open/test_open_lost_racks.py`.
