@@ -57,6 +57,7 @@ class Finding {
     return tidy_fingerprint == fingerprint && tidy_gave_way == listed.gave_way;
   }
   [[nodiscard]] bool is_due() const { return due_.has_value(); }
+  [[nodiscard]] bool awaits_a_look() const { return due_ || answering_; }  // Or the end of one.
   [[nodiscard]] bool holders_have_changed() const { return holders_changed_ > 0; }
   // From when a blob is lost until all have been found. To a new healer, lost ones are only away.
   [[nodiscard]] bool IsDamaged(bool was_so) const {

@@ -34,7 +34,8 @@ Task<Dependence> DependenceOn(Healer& healer, std::set<WorkerId> draining) {
     const auto is_open = [&](WorkerId worker) {
       return draining.contains(worker) && !known.workers.contains(worker);
     };
-    if ((finding.is_busy() || finding.is_due()) &&
+    // The last look still holds during a tidying, whose permits to delete a survey would revoke.
+    if (finding.awaits_a_look() &&
         (std::ranges::any_of(holders, is_open) || std::ranges::any_of(unheard, is_open))) {
       (finding.listed.lane == Lane::kSmall ? small : large).push_back(holding);
       continue;
