@@ -51,6 +51,21 @@ TEST(AilingWorkers, ALoadCountsNoCopyOnADiskThatIsKnownToBeDead) {
   PlaySeeds({}, LoadBesideADeadDisk);
 }
 
+Task<> ShuffleBesideAHungDisk(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 6'000'000, 60);
+  ++cluster.machines[0].workers.front().disk.hangs;
+  co_await api.host().Sleep(60s);
+  co_await TimeJob(api, "data", "1");
+}
+
+TEST(AilingWorkers, AJobGivesNoTaskToADiskThatIsKnownToHang) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    Outcome outcome = Play(seed, {.worker_memory_bytes = 22'000'000}, ShuffleBesideAHungDisk);
+    EXPECT_EQ(outcome.violation, "");
+    EXPECT_EQ(outcome.counts["worker_late"], 0);
+  }
+}
+
 // The list of the blocks is the last thing that a load stores.
 Task<> KillBeforeTheSeal(Duration call, Cluster& cluster) {
   while (PlacesOf(cluster, "/block-list").empty()) co_await cluster.client.Sleep(10us);

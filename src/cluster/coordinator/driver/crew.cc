@@ -104,6 +104,9 @@ const std::vector<const Member*>& Crew::Eligible() {
   });
   for (const auto& [when, one] : once_full) eligible_.push_back(one);
   const size_t candidates = eligible_.size();
+  // A first task on a disk that is known to hang would take seconds to be found late.
+  const auto hangs = [this](const Member* one) { return one->stuck() && !TookPart(one->id()); };
+  if (!std::ranges::all_of(eligible_, hangs)) std::erase_if(eligible_, hangs);
   eligible_ = KeepSeated(std::move(eligible_));
   any_unseated_ = eligible_.size() < candidates;
   seated_.clear();
