@@ -1,7 +1,15 @@
 #include "sim/script.h"
 
+#include <cstdlib>
+#include <string>
+
 namespace eshuf::sim {
 namespace {
+
+uint64_t NumberIn(const char* variable) {
+  const char* const text = std::getenv(variable);  // NOLINT(concurrency-mt-unsafe): one thread.
+  return text == nullptr ? 0 : std::stoull(text);
+}
 
 Task<> Perform(const Script& script, Cluster& cluster, ApiClient& api) {
   co_await cluster.client.Sleep(2s);
@@ -12,7 +20,7 @@ Task<> Perform(const Script& script, Cluster& cluster, ApiClient& api) {
 }  // namespace
 
 Outcome Play(uint64_t seed, const ClusterPlan& plan, const Script& script) {
-  World world(seed, false);
+  World world(seed + NumberIn("SIM_SEED_OFFSET"), NumberIn("SIM_LOG") != 0);
   Cluster cluster(world, plan);
   ApiClient api(cluster.client, cluster.Api());
   cluster.client.Start(Perform(script, cluster, api));
