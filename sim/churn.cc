@@ -59,6 +59,7 @@ class SpotFleet {
     changes.Spawn(Every(churn_->notice_gap, [this] { leaving_.Spawn(Leave(Replace())); }));
     changes.Spawn(Every(churn_->loss_gap, [this] { Destroy(Replace()); }));
     changes.Spawn(Every(churn_->join_gap, [this] { Join(); }));
+    if (churn_->verbose) changes.Spawn(Every(1s, [this] { LogCopies(); }));
     co_await host.Sleep(churn_->length);
     const Counts& counts = cluster_->world.outcome().counts;
     if (counts.contains("worker_forgotten")) outcome_->forgotten = counts.at("worker_forgotten");
@@ -81,15 +82,22 @@ class SpotFleet {
 
   void LogCopies() {
     std::map<size_t, size_t> blocks;
-    for (const auto& [path, machines] : PlacesOf(*cluster_, kBlocks)) ++blocks[machines.size()];
+    std::map<size_t, size_t> held;
+    std::map<size_t, size_t> last_copies;
+    for (const auto& [path, machines] : PlacesOf(*cluster_, kBlocks)) {
+      ++blocks[machines.size()];
+      for (const size_t machine : machines) ++held[machine];
+      if (machines.size() == 1) ++last_copies[*machines.begin()];
+    }
     cluster_->world.Log("churn", "blocks_by_copies", fmt::format("{}", blocks));
+    cluster_->world.Log("churn", "blocks_by_machine",
+                        fmt::format("{}, last copies {}", held, last_copies));
   }
 
   void Join() { staying_.push_back(&cluster_->AddMachine()); }
 
   // Returns the machine that is to go.
   Machine& Replace() {
-    if (churn_->verbose) LogCopies();
     std::swap(staying_[cluster_->world.dice().Below(staying_.size())], staying_.back());
     Machine& machine = *staying_.back();
     staying_.pop_back();

@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include <cstdint>
+#include <functional>
 #include <nlohmann/json.hpp>
 #include <string>
 
@@ -45,6 +46,19 @@ TEST(OpenBug, ALossEveryFiveSecondsLosesNothing) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0), "lost");
 }
 
+// The job alone would keep the links full for the whole time.
+TEST(Churn, LossesBesideAJobLoseNothing) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    ExpectNoLoss({.loss_gap = 10s, .capacity = 3, .beside_jobs = true, .seed = seed});
+  }
+}
+
+// Expected to fail in its second part: a notice also waits for the jobs that are running.
+TEST(OpenBug, NoticesBesideAJobLoseNothingAndEndInTime) {
+  const ChurnOutcome outcome = ExpectNoLoss({.notice_gap = 2s, .length = 60s, .beside_jobs = true});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome.undrained, 0), "undrained");
+}
+
 TEST(Churn, NoticesBesideLossesLoseNothing) {
   ExpectNoLoss({.notice_gap = 5s, .loss_gap = 11s, .length = 90s});
 }
@@ -75,16 +89,37 @@ Task<> DrainBesideLargeJobs(Cluster& cluster, ApiClient& api) {
   EXPECT_EQ(FewestCopies(cluster), 3);
 }
 
+ClusterPlan SlowLinks() {
+  return {.machines = 12,
+          .worker_memory_bytes = 23'000'000,
+          .hardware = HardwareSpeeds{.link_bytes_per_second = 200'000,
+                                     .disk_bytes_per_second = 100'000'000,
+                                     .core_bytes_per_second = 1'000'000'000,
+                                     .core_bytes_per_message = 100,
+                                     .slice_bytes = 4 * kKiB,
+                                     .cached = true}};
+}
+
 TEST(Churn, ADrainEndsWhileOtherEpochsLackTheirSpares) {
-  const ClusterPlan plan{.machines = 12,
-                         .worker_memory_bytes = 23'000'000,
-                         .hardware = HardwareSpeeds{.link_bytes_per_second = 200'000,
-                                                    .disk_bytes_per_second = 100'000'000,
-                                                    .core_bytes_per_second = 1'000'000'000,
-                                                    .core_bytes_per_message = 100,
-                                                    .slice_bytes = 4 * kKiB,
-                                                    .cached = true}};
-  EXPECT_EQ(Play(1, plan, DrainBesideLargeJobs).violation, "");
+  EXPECT_EQ(Play(1, SlowLinks(), DrainBesideLargeJobs).violation, "");
+}
+
+constexpr uint64_t kEpochBytes = 24'000'000;
+
+Task<> CountSparesBesideJobs(uint64_t& bytes_missing, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", kEpochBytes, 200);
+  TaskGroup runs(cluster.client);
+  for (const char* run : {"a", "b"}) runs.Spawn(ShuffleForEver(api, run));
+  co_await cluster.client.Sleep(150s);
+  bytes_missing = (co_await api.Get("/v1/healing")).at("bytes_missing");
+}
+
+// Expected to fail: beside large jobs the spares only trickle, however many are missing.
+TEST(OpenBug, SparesKeepUpWithEpochsThatFollowEachOther) {
+  uint64_t bytes_missing = 0;
+  const Script script = std::bind_front(CountSparesBesideJobs, std::ref(bytes_missing));
+  EXPECT_EQ(Play(1, SlowLinks(), script).violation, "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(bytes_missing, 3 * kEpochBytes), "bytes_missing");
 }
 
 }  // namespace

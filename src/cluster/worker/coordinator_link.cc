@@ -57,6 +57,7 @@ Task<> CoordinatorLink::SendHeartbeatsTo(size_t index,
       score_.RaiseTo(reply.value().score(), host.Now());
       if (reply.value().has_disk_share_kept()) disk_share_kept_ = reply.value().disk_share_kept();
       if (reply.value().make_way()) make_way_until_ = host.Now() + (2 * kHeartbeatInterval);
+      if (reply.value().rescues()) rescues_until_ = host.Now() + (2 * kHeartbeatInterval);
       if (const int64_t time = reply.value().unix_seconds(); time != 0) {
         clock_offsets_[index] = (time * 1s) - host.Now().time_since_epoch();
       }

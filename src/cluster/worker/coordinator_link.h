@@ -55,6 +55,9 @@ class CoordinatorLink {
   // Whether a coordinator says that small jobs are arriving among large ones.
   [[nodiscard]] bool MustMakeWay() const { return rpc_->host().Now() < make_way_until_; }
 
+  // Whether jobs must leave the links to the healer. See HeartbeatReply.
+  [[nodiscard]] bool RescuesGoOn() const { return rpc_->host().Now() < rescues_until_; }
+
   // See HeartbeatReply. Any thread may ask.
   [[nodiscard]] double disk_share_kept() const { return disk_share_kept_; }
 
@@ -76,6 +79,7 @@ class CoordinatorLink {
   std::set<size_t> refusing_;
   bool is_twin_ = false;
   Instant make_way_until_;
+  Instant rescues_until_;
   Score score_;
   std::atomic<double> disk_share_kept_ = 0;
   std::vector<Duration> clock_offsets_;  // Each coordinator's Unix time less our Now().

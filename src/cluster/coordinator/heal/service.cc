@@ -99,6 +99,7 @@ class Rounds {
     tasks.Spawn(Repeat(kBoardPeriod / 2, [this] { return FollowJobs(); }));
     tasks.Spawn(Repeat(kTick, [this] { return FollowCatalog(); }));
     tasks.Spawn(Repeat(kTick / 2, [this] { return FollowHolders(); }));
+    tasks.Spawn(Repeat(kReviewInterval, [this] { return HoldBackJobs(); }));
     tasks.Spawn(Repeat(kTick, [this] { return FollowFleet(); }));
     tasks.Spawn(Repeat(kTick, [this] { return FollowSituation(); }));
     tasks.Spawn(Repeat(kTick, [this] { return drains_.Update(); }));
@@ -143,6 +144,11 @@ class Rounds {
       if (running.contains(run)) continue;
       if (const auto job = co_await coordinator_->catalog.jobs.Get(team, run.first)) NoteJob(*job);
     }
+  }
+
+  Task<> HoldBackJobs() {
+    if (healer_.copier.IsRescuing()) roster_->MakeWayForRescues();
+    co_return;
   }
 
   void NoteLargeJobs(bool running) {

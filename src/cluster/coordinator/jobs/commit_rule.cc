@@ -8,6 +8,7 @@
 #include "cluster/coordinator/holdings/search.h"
 #include "cluster/coordinator/holdings/top_up.h"
 #include "cluster/coordinator/jobs/admission.h"
+#include "cluster/coordinator/replicas/overdue.h"
 #include "cluster/coordinator/replicas/survey.h"
 #include "cluster/coordinator/source/withdrawn_roots.h"
 #include "runtime/base/bytes.h"
@@ -166,7 +167,9 @@ Task<> PrepareForCommit(CoordinatorContext& coordinator, const pb::JobRecord& jo
       silent = SilentWorkers(roster);
       co_await coordinator.host.Sleep(2 * kHeartbeatInterval);
     } while (others_are_silent());
-    if (!silent.empty()) (void)co_await Try(WeighAndTopUp(coordinator, job, others_are_silent));
+    // While losses pile up the healer makes these copies at once, and more would be in its way.
+    if (silent.empty() || LossesPileUp(roster)) continue;
+    (void)co_await Try(WeighAndTopUp(coordinator, job, others_are_silent));
   }
 }
 

@@ -128,6 +128,7 @@ pb::HeartbeatReply Roster::ReplyTo(const Member& member) {
   reply.set_unix_seconds(clock_.IfKnown().value_or(0));
   reply.set_cluster(folders_.own().id);
   reply.set_make_way(host_->Now() < make_way_until_);
+  reply.set_rescues(host_->Now() < rescues_until_);
   if (room_kept_) {
     const auto disk_bytes = static_cast<double>(member.heartbeat.disk_total_bytes());
     reply.set_disk_share_kept(

@@ -166,6 +166,9 @@ class Roster {
   // Has all workers keep their links' queues short for a few seconds, since more may follow.
   void MakeWayForSmallJob() { make_way_until_ = host_->Now() + 2s; }
 
+  // The same for the healer's copies. It outlasts the pause between two of the healer's plans.
+  void MakeWayForRescues() { rescues_until_ = host_->Now() + 3s; }
+
   // They can keep a slow disk from ending its test, and healing would then hold them up.
   void set_large_jobs_run(bool run) { large_jobs_run_ = run; }
 
@@ -199,6 +202,7 @@ class Roster {
   Instant started_;
   ClusterClock clock_;
   Instant make_way_until_;
+  Instant rescues_until_;
   bool large_jobs_run_ = false;
   Members members_;
   boost::unordered_flat_map<uint64_t, const Member*> by_id_;  // Only to find them sooner.

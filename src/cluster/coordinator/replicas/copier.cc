@@ -10,6 +10,7 @@
 #include "cluster/coordinator/replicas/overdue.h"
 #include "cluster/protocol/blobs.pb.h"
 #include "cluster/store/remote_blobs.h"
+#include "runtime/base/counted.h"
 #include "runtime/base/stride.h"
 #include "runtime/base/task_group.h"
 
@@ -172,6 +173,14 @@ void Copier::SetLargeJobsRunning(bool running) {
     gate->limit = running ? 2 + (hosts.size() / kHostsForEachTrickle) : SIZE_MAX;
     gate->line.WakeFirst();
   }
+}
+
+bool Copier::IsRescuing() const {
+  const auto any = [this](Urgency urgency) {
+    return under_way_.contains(urgency) && under_way_.at(urgency) > 0;
+  };
+  return any(Urgency::kLeavingBlock) || any(Urgency::kLastCopy) ||
+         (any(Urgency::kDrain) && LossesPileUp(fleet_.roster));
 }
 
 bool Copier::HasRoom(const Member& worker, Cargo cargo, Urgency urgency) const {
@@ -350,6 +359,7 @@ Task<bool> Copier::Begin(std::unique_ptr<Order> order, CargoKey key, CopyBatch* 
 Task<bool> Copier::Carry(std::unique_ptr<Order> order) {
   Roster& roster = fleet_.roster;
   const Member& destination = *order->destination;
+  const Counted counted(under_way_[order->urgency]);
   const Instant began = fleet_.host.Now();
   const Result<> copied = co_await Try(Race(
       fleet_.host,

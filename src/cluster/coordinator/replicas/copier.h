@@ -126,6 +126,9 @@ class Copier {
   void set_bytes_lost(uint64_t bytes) { bytes_lost_ = bytes; }
   void RaiseBytesLost(uint64_t at_least) { bytes_lost_ = std::max(bytes_lost_, at_least); }
 
+  // Whether a block's last copy is being copied, or any urgent one while losses pile up.
+  [[nodiscard]] bool IsRescuing() const;
+
   [[nodiscard]] uint64_t bytes_copied() const { return bytes_copied_; }
 
  private:
@@ -185,6 +188,7 @@ class Copier {
   std::optional<uint64_t> trickles_in_;  // The generation of the roster.
   std::unordered_map<WorkerId, Gate> sending_;  // By worker. So is the next.
   std::unordered_map<WorkerId, Gate> receiving_;
+  std::map<Urgency, uint64_t> under_way_;
   uint64_t bytes_lost_ = 0;
   uint64_t bytes_given_ = 0;
   uint64_t bytes_copied_ = 0;

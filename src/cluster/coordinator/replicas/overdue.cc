@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 #include <utility>
 
 #include "cluster/coordinator/membership/absence_timing.h"
@@ -27,6 +28,20 @@ bool IsProbablyGone(const Roster& roster, const Member& worker) {
     return one.duty == Duty::kLeaves || HasJustFallenSilent(roster, one);
   };
   return worker.drains() || std::ranges::any_of(std::views::values(roster.members()), is_going);
+}
+
+bool LossesPileUp(const Roster& roster, const std::vector<WorkerId>& listed) {
+  std::set<Duration> silences;
+  const auto note = [&](WorkerId id) {
+    const Member* const member = roster.Find(id);
+    if (member != nullptr && MayAnswer(*member)) return;
+    if (!roster.IsInMaintenance(id)) silences.insert(roster.Silence(id));
+  };
+  std::ranges::for_each(listed, note);
+  for (const auto& [id, member] : roster.members()) {
+    if (!member.gave_notice && HasJustFallenSilent(roster, member)) note(id);
+  }
+  return !silences.empty() && *silences.rbegin() - *silences.begin() > kDeadAfter;
 }
 
 Task<> ThrowOnceProbablyGone(Fleet fleet, const Member& worker) {

@@ -1,6 +1,8 @@
 // Stops the healer from waiting for a worker that is probably gone.
 #pragma once
 
+#include <vector>
+
 #include "cluster/coordinator/documents/fleet.h"
 #include "cluster/protocol/blobs.pb.h"
 #include "runtime/base/task.h"
@@ -13,6 +15,10 @@ bool HasJustFallenSilent(const Roster& roster, const Member& worker);
 // Whether the worker's heartbeat is overdue while it drains, or while others are leaving or have
 // just fallen silent. The next machine may then go before this one has been missed.
 bool IsProbablyGone(const Roster& roster, const Member& worker);
+
+// Whether one machine has fallen silent after another, which went only just before or is among the
+// `listed`. Machines that restart together do not count, and nor do those in maintenance.
+bool LossesPileUp(const Roster& roster, const std::vector<WorkerId>& listed = {});
 
 // To race with a question to the worker.
 Task<> ThrowOnceProbablyGone(Fleet fleet, const Member& worker);

@@ -33,20 +33,6 @@ size_t AskedAtOnce(size_t blobs, size_t workers) {
 // A disk that fails its test may have lost any copy, though no read has met that yet.
 bool IsSound(const Member& member) { return member.live && !member.disk_fails(); }
 
-bool LossesPileUp(const Roster& roster, const auto& listed) {
-  std::set<Duration> silences;
-  const auto note = [&](WorkerId id) {
-    const Member* const member = roster.Find(id);
-    if (member != nullptr && MayAnswer(*member)) return;
-    if (!roster.IsInMaintenance(id)) silences.insert(roster.Silence(id));
-  };
-  std::ranges::for_each(listed, note);
-  for (const auto& [id, member] : roster.members()) {
-    if (!member.gave_notice && HasJustFallenSilent(roster, member)) note(id);
-  }
-  return !silences.empty() && *silences.rbegin() - *silences.begin() > kDeadAfter;
-}
-
 // Returns whether all listed holders that answer have their copies.
 Task<bool> Count(Fleet fleet, const Survey& survey, Redundancy& found) {
   const Roster& roster = fleet.roster;
@@ -220,8 +206,9 @@ Task<Survey> Survey::Take(Fleet fleet, BlobList blobs, SurveyScope scope) {
     co_await survey.AskAll(fleet, std::move(workers), kSurveyStepPatience);
   }
   co_await survey.Finish(fleet.host);
+  const auto& listed = survey.shown_.listed();
   survey.scope_.counts.losses_pile_up = survey.scope_.document_counts.losses_pile_up =
-      LossesPileUp(fleet.roster, survey.shown_.listed());
+      LossesPileUp(fleet.roster, {listed.begin(), listed.end()});
   co_return survey;
 }
 

@@ -113,8 +113,7 @@ class Survey {
   [[nodiscard]] bool all_answered() const { return all_answered_; }    // And could read all.
   [[nodiscard]] bool asked_in_vain() const { return asked_in_vain_; }  // Of a live worker.
 
-  // Whether one machine has fallen silent after another, which is still listed or went only just
-  // before. Machines that restart together do not count, and nor do those in maintenance.
+  // See LossesPileUp.
   [[nodiscard]] bool losses_pile_up() const { return scope_.counts.losses_pile_up; }
 
   // Of a blob of which no copy was found: whether the worker has said that it has none. One that

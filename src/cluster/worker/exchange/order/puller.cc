@@ -73,6 +73,8 @@ uint64_t Puller::PieceBytes() const { return BytesExpected(job_->waves().stripe_
 
 size_t Puller::Width() const {
   const WorkerContext& worker = task_->worker;
+  // A link is shared by streams, and a copy's source may be any worker.
+  if (worker.coordinators.RescuesGoOn()) return 1;
   if (job_->has_waves()) {
     // A second attempt has small pieces, but needs as many as the task beside it.
     const uint64_t pieces = worker.memory.WavePullWindowBytes() / worker.counters.piece_bytes;
