@@ -40,3 +40,29 @@ and the likely limit is their links, when several of them are lost in a row. Cho
 
 Spares have a gate of their own beside large jobs, of the same small size. Epochs that follow each other without a pause still outrun them.
 A drain also still waits for the jobs that were running when its last copy moved. With `--jobs` and a notice every second, 86 of 89 notices ran out, with no block lost.
+
+## What an independent tester (a model) found
+
+- **A drain held up deletions.** It surveyed each holding that was being tidied, and a survey revokes the permits to delete. A scenario that waits for a moved
+  copy to go failed in 3 of 12 seeds, and in none of 24 once the drain relied on the last look.
+- **Jobs gave tasks to a disk that was known to hang,** and each attempt took 12 s to find that out. That, and not the healer, made three jobs on full disks
+  miss their minute in 1 of 400 seeds. None of 305 did afterwards.
+- **Jobs took the links from last copies,** and a job's top-up repeated the healer's copies: up to 78 of 394 blocks had four. With three times the capacity and a
+  loss every 7 s, 4 of 16 runs lost blocks. Without the top-up 2 did, and none once the healer's heartbeats also cut each task to one pull. With twice the capacity
+  that gains nothing that 16 seeds can show (6 of 8 before, 10 of 16 after), and neither does stopping the pulls altogether.
+
+**Why twice the capacity is not enough.** The seconds do not go into noticing a loss: where I measured, beside a job, the links of the old machines were about 90% busy sending.
+A new machine can take only 17 blocks between two losses, and its share is 98. So half of the machines have little to send, and the old ones grow to 200 blocks.
+All blocks of the same holders go to the same new one, so two losses left one machine with 64 last copies, which is 27 s of its link. `churn_sweep --only` shows that.
+
+| tried, with a loss every 5 s | runs of 20 that lost blocks | most blocks lost |
+|---|---|---|
+| Nothing | 6 | 80 |
+| Third copies also leave the sets for free links | 4 | 78 |
+| That, and machines above 1.1 times their share count as busy | 4 | 62 |
+| No fixed sets for urgent copies | 5 | 117 |
+| No third copies for machines above 1.3 times their share | 4 | 35 |
+| No urgent copies at all for those, and no fixed sets | 6 | 11 |
+| Ordinary copies may arrive beside a last copy | 3 | 88 |
+
+None closes the gap, so none was kept. The last but one makes the losses far smaller, but gives up the sets, which guard against large simultaneous losses.

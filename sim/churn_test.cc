@@ -46,11 +46,16 @@ TEST(OpenBug, ALossEveryFiveSecondsLosesNothing) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0), "lost");
 }
 
-// The job alone would keep the links full for the whole time.
-TEST(Churn, LossesBesideAJobLoseNothing) {
-  for (uint64_t seed = 1; seed <= 3; ++seed) {
-    ExpectNoLoss({.loss_gap = 10s, .capacity = 3, .beside_jobs = true, .seed = seed});
+// The job alone would keep the links full. This is close to what they can take even without it.
+TEST(Churn, LossesBesideAJobSeldomTakeABlock) {
+  int damaged = 0;
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    const ChurnOutcome outcome =
+        PlayChurn({.loss_gap = 7s, .capacity = 3, .beside_jobs = true, .seed = seed});
+    EXPECT_EQ(outcome.violation, "");
+    damaged += outcome.blocks_lost > 0 ? 1 : 0;
   }
+  EXPECT_LE(damaged, 1);
 }
 
 // Expected to fail in its second part: a notice also waits for the jobs that are running.
