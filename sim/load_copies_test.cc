@@ -118,6 +118,31 @@ TEST(LoadCopies, APipeGivesBackTheCopiesThatItMadeForAbsentHolders) {
   }
 }
 
+// The one other machine syncs so slowly that the load gives up its call before the copy exists.
+Task<> ReplaceAHolderOnASlowDisk(Cluster& cluster, ApiClient& api) {
+  TaskGroup load(cluster.client);
+  const std::set<size_t> holders = co_await BeginASlowPipe(cluster, api, load);
+  const std::string block = PlacesOf(cluster, kBlocks).begin()->first;
+  size_t other = 0;
+  while (holders.contains(other)) ++other;
+  Server& paused = WorkerOn(cluster, *holders.begin());
+  WorkerOn(cluster, other).disk.sync_time = 4s;
+  ++paused.process.pauses;
+  while (PlacesOf(cluster, kBlocks).at(block).size() < 4) co_await cluster.client.Sleep(100ms);
+  WorkerOn(cluster, other).disk.sync_time = 0s;
+  --paused.process.pauses;
+  while (load.running() == 1 && PlacesOf(cluster, kBlocks).at(block).size() > 3)
+    co_await cluster.client.Sleep(100ms);
+  EXPECT_EQ(load.running(), 1);
+  EXPECT_EQ(PlacesOf(cluster, kBlocks).at(block), holders);
+  co_await load.Join();
+}
+
+TEST(LoadCopies, APipeGivesBackACopyThatAFailedCallHasLeft) {
+  for (const uint64_t seed : {1, 2, 3, 4})
+    EXPECT_EQ(Play(seed, {.machines = 4}, ReplaceAHolderOnASlowDisk).violation, "") << seed;
+}
+
 // A permit that reaches its worker late could undo the revocation by another load's receipt.
 Task<> DeleteByAPermit(bool is_late, Cluster& cluster, ApiClient& api) {
   pb::UploadRequest upload;

@@ -75,6 +75,12 @@ Task<> Mender::GiveBackSurplus() {
       DropHolder(*loaded, *index);
     }
   }
+  std::erase_if(unconfirmed_, [&](const auto& entry) {
+    const auto& [copy, loaded] = entry;
+    if (LacksCopies(*loaded) || HasStaleReceipt(*loaded)) return false;
+    surplus_[copy.second].push_back(loaded);
+    return true;
+  });
   auto next = surplus_.begin();
   co_await ForEach(session_->host(), surplus_.size(), kChecksAtOnce, [&](size_t) {
     auto& [worker, blobs] = *next++;
@@ -167,7 +173,12 @@ Task<> Mender::Mend(pb::LoadedBlock& loaded, bool repeatable) {
 
 // What fails is tried again, and can fail the load only at its end.
 Task<> Mender::TryToMend(pb::LoadedBlock& loaded) {
-  if (!is_loaded_) (void)co_await Try(part_->sender.TryToReplicate(loaded));
+  if (is_loaded_) co_return;
+  auto failed = co_await Try(part_->sender.TryToReplicate(loaded));
+  if (!failed.ok()) co_return;
+  for (const WorkerId worker : failed.value()) {
+    unconfirmed_[{loaded.block().blob().name(), worker}] = &loaded;
+  }
 }
 
 // The blob stays as it was unless it gets all its copies.

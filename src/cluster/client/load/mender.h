@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "cluster/client/load/units.h"
@@ -52,6 +53,9 @@ class Mender {
   std::map<std::string, pb::Blob> doubted_;  // As in the last SealReply. So is the next.
   std::set<std::string> lost_;
   std::map<WorkerId, std::vector<const pb::LoadedBlock*>> surplus_;  // Dropped, and to be deleted.
+  // The copies that failed calls may have left, by name and worker. They are surplus once their
+  // blob has all its confirmed copies.
+  std::map<std::pair<std::string, WorkerId>, const pb::LoadedBlock*> unconfirmed_;
   Semaphore rounds_{1};
   bool is_loaded_ = false;
 };

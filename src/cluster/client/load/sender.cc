@@ -151,13 +151,15 @@ Task<bool> BlockSender::Replicate(pb::LoadedBlock& loaded) {
   co_return bytes.ok();
 }
 
-Task<> BlockSender::TryToReplicate(pb::LoadedBlock& loaded) {
+Task<std::vector<WorkerId>> BlockSender::TryToReplicate(pb::LoadedBlock& loaded) {
   co_await AdoptLeftovers(loaded);
-  for (Setbacks setbacks(*session_); LacksCopies(loaded.block().blob()) && !setbacks.any();) {
+  Setbacks setbacks(*session_);
+  while (LacksCopies(loaded.block().blob()) && !setbacks.any()) {
     const std::optional<Placer::Choice> choice = session_->placer().Choose(loaded.block().blob());
-    if (!choice) co_return;
+    if (!choice) break;
     co_await TryWorker(*choice, loaded, {}, setbacks);
   }
+  co_return setbacks.failed_workers();
 }
 
 Task<> BlockSender::RenewReceipts(pb::LoadedBlock& loaded, bool also_fresh) {

@@ -40,6 +40,7 @@ class Setbacks {
   // A time limit, made longer after each failure in case the cluster is only slow.
   [[nodiscard]] Duration Stretch(Duration limit) const;
   [[nodiscard]] bool any() const { return failures_ > 0; }
+  [[nodiscard]] const std::vector<WorkerId>& failed_workers() const { return failed_workers_; }
 
  private:
   void GiveUpIfLate(Duration grace = 0s);
@@ -78,7 +79,8 @@ class BlockSender {
   Task<bool> Replicate(pb::LoadedBlock& loaded);
 
   // The next two are for a load that will try again. They keep what they achieve, and give up soon.
-  Task<> TryToReplicate(pb::LoadedBlock& loaded);
+  // The first returns the workers whose calls failed, and which may have made a copy all the same.
+  Task<std::vector<WorkerId>> TryToReplicate(pb::LoadedBlock& loaded);
 
   // Has each stale holder check its copy, fetch it again if need be, and sign for it. With
   // `also_fresh`, each other holder that takes data does so too.
