@@ -29,3 +29,13 @@ joined files would need a footer for each, in plans and on workers, for files th
 | Polars 1.44 | an error, for `_index` beside the shards, unless it is given `hidden_file_prefix` | right |
 
 The guess that all four skip names that begin with `_` was wrong.
+
+**An independent tester (a model)** tried files of pyarrow, pandas, DuckDB, Polars, fastparquet and Lance, and found four faults, which are fixed:
+
+- Partitions that were added as separate `--part`s lost their column with only a note. A part cannot see the others' values, so there one value is refused too.
+- A key within a nested JSON object passed for the partition's column.
+- A TSV file with that column in its header was said to lack it, where it only needed `--format tsv`.
+- The header of a joined CSV file became a record if its names had spaces or were Chinese. 0.5.0 refused those.
+
+Joined Parquet was refused from all five writers, and fastparquet's own appends were read. No name or subfolder for the manifest and the index suits Polars, which takes
+hidden files for data too. DuckDB's `read_json` finds no `.jsonl` in a folder, and with shards named `.json` it adds the manifest as a row.

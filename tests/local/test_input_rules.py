@@ -47,6 +47,7 @@ CASES = [
     ("energon-exclusions", energon(ALL_TRAIN, ["shards/s_001.tar"]), 6),
     ("lost-partitions", both_labels("a.jsonl", JSON), 4),
     ("lost-partitions", both_labels("deep/a.json.gz", gzip.compress(JSON)), 4),
+    ("lost-partitions", both_labels("a.jsonl", b'{"text": "}", "meta": {"label": 1}}\n'), 2),
     ("lost-partitions", both_labels("a.csv", CSV), 4),
     (
         "lost-partitions",
@@ -98,6 +99,21 @@ def test_a_recipe_and_an_audit_need_no_override(cluster, name, table, shuffle, t
         == 4
     )
     assert cluster.json("audit", job, "--input", folder)["ok"]
+
+
+def test_partitions_that_are_added_as_parts_keep_their_rule(cluster, name, table):
+    folder = table({"label=neg/a.csv": CSV, "label=pos/a.csv": CSV + b"3,three\n"})
+    for number, label in enumerate(["neg", "pos"]):
+        command = ["dataset", "add", name, folder / f"label={label}", f"--part={number}/2"]
+        assert "--allow lost-partitions" in cluster.fail(*command)
+        cluster.run(*command, "--allow=lost-partitions")
+        assert b"Already have" in cluster.run(*command)
+
+
+def test_a_column_in_the_header_of_tsv_is_not_called_lost(eshuf, table, shuffle, tmp_path):
+    folder = table(both_labels("a.tsv", b"id\tlabel\n1\tpos\n2\tneg\n"))
+    assert "--format tsv" in eshuf.fail("shuffle", folder, "-o", tmp_path / "out")
+    assert shuffle(folder, "--format=tsv")["records"] == 4
 
 
 def test_tokens_may_have_the_name_of_a_note(eshuf, table, shuffle, tmp_path):

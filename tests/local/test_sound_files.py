@@ -39,6 +39,19 @@ def test_a_marked_row_that_may_be_a_header_needs_the_option(shuffler, row):
     assert rows_of(shuffler.shards(files, "--format=csv:keep-headers")) == [b"One.,0\n", BOM + row]
 
 
+@pytest.mark.parametrize(
+    "headers",
+    [
+        ("Order ID,Full Name", "Order No,Customer"),
+        ("编号,文本", "序号,内容"),
+        ("a.x,a.y", "b.x,b.y"),
+    ],
+)
+def test_the_header_of_a_joined_table_is_no_record(shuffler, headers):
+    joined = b"".join(f"{header}\n1,One.\n".encode("utf-8-sig") for header in headers)
+    assert "another file was joined on" in shuffler.refusal({"a.csv": joined})
+
+
 @pytest.mark.parametrize("parts", ["a-b", "-ab", "ab-", "a--b", "-a-b-"])
 def test_tars_may_be_joined_with_empty_ones(shuffler, parts):
     archives = {stem: tar([(f"{stem}{n}.txt", b"text") for n in range(3)]) for stem in "ab"}

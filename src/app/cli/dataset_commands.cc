@@ -22,6 +22,7 @@
 #include "records/format/parquet_header.h"
 #include "records/format/tokens.h"
 #include "records/input/input.h"
+#include "records/input/rules/inspection.h"
 #include "records/output/shards_as_input.h"
 #include "records/s3/location.h"
 #include "runtime/base/bytes.h"
@@ -130,12 +131,16 @@ void PrintAdded(const AddOptions& options, const Inputs& inputs, const AddResult
 void Add(const Arguments& arguments) {
   const AddOptions options = OptionsFor(arguments);
   Connection connection;
-  Inputs inputs =
-      ListInputs(arguments.inputs, arguments.format,
-                 {.rules = {.mode = RuleOptions::Mode::kDefer,
-                            .sets = arguments.several_sets ? Sets::kSeveral : Sets::kOne,
-                            .allowed = arguments.allowed},
-                  .columns = arguments.columns});
+  const RuleOptions rules{.mode = RuleOptions::Mode::kDefer,
+                          .sets = arguments.several_sets ? Sets::kSeveral : Sets::kOne,
+                          .allowed = arguments.allowed};
+  Inputs inputs = ListInputs(arguments.inputs, arguments.format,
+                             {.rules = rules, .columns = arguments.columns});
+  if (options.parts > 1)
+    Inspect(
+        Stage::kPartListed, rules,
+        {.paths = arguments.inputs, .format_name = arguments.format, .columns = arguments.columns},
+        inputs);
   if (inputs.format.header().size() > kHeaderBytesMax) {
     throw Error(ErrorKind::kInvalid,
                 "{}: its {} {}, and a cluster keeps at most {}. `eshuf "

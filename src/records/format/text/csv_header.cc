@@ -31,9 +31,19 @@ bool IsUnlikeData(std::string_view names, const std::string& separators) {
          names.find_first_not_of(separators + "0123456789+-.eE\" ") != std::string::npos;
 }
 
-bool IsIdentifier(std::string_view field) {
-  return !field.empty() && boost::is_alpha()(field.front()) &&
-         boost::all(field, boost::is_alnum() || boost::is_any_of("_-"));
+// Beyond words such as `user_id` or `Full Name`, a name may have the signs that `names` have, and
+// be in another script if they are.
+bool MayBeName(std::string_view field, std::string_view names) {
+  const auto is_ascii = [](char byte) { return static_cast<unsigned char>(byte) < 0x80; };
+  const bool other_script = !std::ranges::all_of(names, is_ascii);
+  const auto is_letter = [&](char byte) {
+    return is_ascii(byte) ? boost::is_alpha()(byte) : other_script;
+  };
+  const auto fits = [&](char byte) {
+    return is_letter(byte) || boost::is_any_of("0123456789_- ")(byte) ||
+           names.find(byte) != std::string::npos;
+  };
+  return !field.empty() && is_letter(field.front()) && std::ranges::all_of(field, fits);
 }
 
 }  // namespace
@@ -124,7 +134,7 @@ bool RepeatedHeader::IsOtherHeader(std::string_view row) const {
     });
   };
   return fields.size() != names.size() || std::ranges::any_of(fields, is_known) ||
-         std::ranges::all_of(fields, IsIdentifier);
+         std::ranges::all_of(fields, [&](auto field) { return MayBeName(field, names_); });
 }
 
 std::string RepeatedHeader::FirstBytes() const {

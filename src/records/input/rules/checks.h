@@ -37,6 +37,7 @@ void CheckJoinedParquet(const Evidence& evidence);
 // partitioned_tables.cc
 void CheckOnePartitioning(const Evidence& evidence);
 void CheckPartitionsOfText(const Evidence& evidence);
+void CheckPartitionsOfPart(const Evidence& evidence);
 void CheckPartitionsAboveParquet(const Evidence& evidence);
 // For the user, on each column of text that only a folder's name holds.
 std::vector<std::string> PartitionNotes(std::span<const std::string> paths, const Inputs& inputs);

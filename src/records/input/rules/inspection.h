@@ -19,6 +19,7 @@ enum class Stage : uint8_t {
   kParquetListed,  // The files are taken for Parquet, but others may still be among them.
   kFormatKnown,    // Only data is left. The format has its header, unless it is Parquet.
   kFootersRead,    // Of Parquet.
+  kPartListed,     // Only if other commands add more files to the same dataset.
 };
 
 // What a rule may look at. Nothing in it tells a shell's glob from names that were typed.

@@ -1,7 +1,8 @@
 // Tables whose folders are partitions, and whose rows would be doubled or lose a column.
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
-#include <boost/algorithm/string/find.hpp>
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <map>
@@ -21,7 +22,7 @@
 namespace eshuf {
 namespace {
 
-constexpr size_t kJsonSampleBytes = kMiB;
+constexpr size_t kSampleBytes = kMiB;
 
 bool IsTextTable(const pb::Format& format) {
   return format.extension() == "jsonl" || format.extension() == "csv" ||
@@ -37,24 +38,35 @@ bool NamesColumn(std::string_view header, const Dialect& dialect, std::string_vi
   });
 }
 
-// Within a JSON string every quote has a backslash before it, so only a key can match.
+// Only a record's own keys count, not those of an object within it.
 bool HasJsonKey(std::string_view sample, std::string_view key) {
-  const std::string quoted = fmt::format("\"{}\"", key);
-  while (const auto found = boost::ifind_first(sample, quoted)) {
-    sample.remove_prefix(found.end() - sample.begin());
-    if (boost::trim_left_copy(sample).starts_with(':')) return true;
+  int depth = 0;
+  for (size_t at = 0; at < sample.size(); ++at) {
+    if (sample[at] == '{') ++depth;
+    if (sample[at] == '}') --depth;
+    if (sample[at] != '"') continue;
+    const size_t begin = ++at;
+    while (at < sample.size() && sample[at] != '"') at += sample[at] == '\\' ? 2 : 1;
+    const size_t next = sample.find_first_not_of(kBlanks, at + 1);
+    if (depth == 1 && next != std::string::npos && sample[next] == ':' &&
+        boost::iequals(sample.substr(begin, at - begin), key)) {
+      return true;
+    }
   }
   return false;
 }
 
 bool HasColumn(const pb::Format& format, pb::InputFile file, std::string_view key) {
-  if (format.name() != "jsonl") {
+  if (format.name() != "jsonl" && format.name() != "lines") {
     return !format.header().empty() &&
            NamesColumn(format.header(), Dialect::Parse(format.name()), key);
   }
   file.set_accepted(true);  // Damage is for the file's reader to judge.
-  const std::string sample = FirstBytesOf(file, kJsonSampleBytes);
-  return sample.find_first_not_of(kBlanks) == std::string::npos || HasJsonKey(sample, key);
+  const std::string sample = FirstBytesOf(file, kSampleBytes);
+  if (sample.find_first_not_of(kBlanks) == std::string::npos) return true;
+  // A TSV file is taken for lines until the user says that it has a header.
+  return format.name() == "jsonl" ? HasJsonKey(sample, key)
+                                  : NamesColumn(sample, Dialect::Parse("tsv"), key);
 }
 
 struct FolderColumn {
@@ -93,6 +105,18 @@ std::map<std::string, FolderColumn> LostColumns(std::span<const std::string> pat
             HasColumn(inputs.format, *column.last, key));
   });
   return columns;
+}
+
+// Splits have their own rule.
+void RefuseLostColumns(const Evidence& evidence, size_t values_min) {
+  for (const auto& [key, column] : LostColumns(evidence.paths, *evidence.inputs)) {
+    if (column.names.size() < values_min || column.names_splits) continue;
+    throw BrokenRule(
+        "the column `{}` seems to be only in the names of partitions, such as {}/, so the "
+        "shuffled records would lose it. Write the table with that column in its files, or as "
+        "Parquet",
+        key, fmt::join(column.names, "/ and "));
+  }
 }
 
 }  // namespace
@@ -135,16 +159,14 @@ void CheckOnePartitioning(const Evidence& evidence) {
   }
 }
 
-// One value for all records can be put back. Splits have their own rule.
+// One value for all records can be put back.
 void CheckPartitionsOfText(const Evidence& evidence) {
-  for (const auto& [key, column] : LostColumns(evidence.paths, *evidence.inputs)) {
-    if (column.names.size() == 1 || column.names_splits) continue;
-    throw BrokenRule(
-        "the column `{}` seems to be only in the names of partitions, such as {}/ and {}/, so the "
-        "shuffled records would lose it. Write the table with that column in its files, or as "
-        "Parquet",
-        key, *column.names.begin(), *column.names.rbegin());
-  }
+  RefuseLostColumns(evidence, /*values_min=*/2);
+}
+
+// A part cannot tell which values the other parts have.
+void CheckPartitionsOfPart(const Evidence& evidence) {
+  RefuseLostColumns(evidence, /*values_min=*/1);
 }
 
 // A folder such as `day=1` above a table is a partition after all if another `day=` lies beside it,

@@ -51,6 +51,7 @@ constexpr std::array kRules = std::to_array<Rule>({
     {"joined-parquet", Stage::kFootersRead, Scope::kAll, CheckJoinedParquet, "If it is one file"},
     {"lost-partitions", Stage::kFootersRead, Scope::kAll, CheckPartitionsAboveParquet,
      "To go without it"},
+    {"lost-partitions", Stage::kPartListed, Scope::kAll, CheckPartitionsOfPart, "To go without it"},
 });
 
 bool IsAllowed(const Rule& rule, const RuleOptions& options) {
