@@ -30,10 +30,11 @@ joined files would need a footer for each, in plans and on workers, for files th
 
 The guess that all four skip names that begin with `_` was wrong.
 
-**An independent tester (a model)** tried files of pyarrow, pandas, DuckDB, Polars, fastparquet and Lance, and found four faults, which are fixed:
+**An independent tester (a model)** tried files of pyarrow, pandas, DuckDB, Polars, fastparquet and Lance, and found five faults, which are fixed:
 
 - Partitions that were added as separate `--part`s lost their column with only a note. A part cannot see the others' values, so there one value is refused too.
 - A key within a nested JSON object passed for the partition's column.
+- Energon's splits were mixed if the S3 keys could read but not list. The split file is now asked for by name.
 - A TSV file with that column in its header was said to lack it, where it only needed `--format tsv`.
 - The header of a joined CSV file became a record if its names had spaces or were Chinese. 0.5.0 refused those.
 

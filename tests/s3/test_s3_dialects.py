@@ -6,6 +6,7 @@ import re
 import uuid
 
 import pytest
+from format_files import tar
 from s3_objects import fill
 from s3_server import KEYS, Bucket
 
@@ -89,6 +90,20 @@ def test_the_requester_pays_only_if_that_is_set(eshuf, proxy, bucket, tmp_path):
     command = ["shuffle", bucket.url("in"), "-o", bucket.url("out")]
     assert "AccessDenied" in eshuf.fail(*command)
     assert Eshuf(**KEYS, AWS_REQUEST_PAYER="requester").json(*command)["records"] == 1
+
+
+def test_energons_splits_are_found_by_keys_that_may_not_list(eshuf, proxy, bucket, tmp_path):
+    def meddle(request):
+        key = request.path.split("/", 2)[-1]
+        return None if key in bucket.list_keys() else "deny"
+
+    for stem in "ab":
+        bucket.put(f"in/{stem}.tar", tar([(f"{stem}.txt", b"x")]))
+    proxy.meddle = meddle
+    command = ["shuffle", bucket.url("in/a.tar"), bucket.url("in/b.tar"), "-o"]
+    assert eshuf.json(*command, tmp_path / "plain")["records"] == 2
+    bucket.put("in/.nv-meta/split.yaml", b"split_parts:\n  train: [a.tar]\n  val: [b.tar]\n")
+    assert "--allow energon-splits" in eshuf.fail(*command, tmp_path / "mixed")
 
 
 def test_a_directory_bucket_is_read_and_written(eshuf, proxy, minio, tmp_path):

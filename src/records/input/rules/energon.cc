@@ -81,6 +81,14 @@ void ReadEntries(std::string_view text, const EntrySink& take) {
   }
 }
 
+// For keys that may read but not list. S3 tells them "denied" for a missing object too.
+bool IsVisible(const std::string& path) try {
+  return StorageFor(path).Stat(path).has_value();
+} catch (const Error& error) {
+  if (error.kind() != ErrorKind::kDenied) throw;
+  return false;
+}
+
 struct Prepared {
   std::string split_file;
   std::set<std::string, std::less<>> tars;  // Those among the inputs, as the split file names them.
@@ -102,10 +110,10 @@ std::vector<Prepared> FindPrepared(const Evidence& evidence) {
   InParallel(folders.size(), RequestsAtOnce(evidence.files.front()->path()), [&](size_t index) {
     const std::string& folder = folders[index];
     const std::string notes = JoinPath(folder, ".nv-meta");
-    for (const std::string& name : NamesIfAllowed(notes).value_or(std::set<std::string>())) {
-      if (name == "split.yaml" || name == "split.json") {
-        found[index].split_file = JoinPath(notes, name);
-      }
+    const auto names = NamesIfAllowed(notes);
+    for (const std::string name : {"split.json", "split.yaml"}) {
+      const std::string path = JoinPath(notes, name);
+      if (names ? names->contains(name) : IsVisible(path)) found[index].split_file = path;
     }
     if (found[index].split_file.empty()) return;
     for (auto tar = tars.lower_bound(folder); tar != tars.end() && tar->starts_with(folder);
