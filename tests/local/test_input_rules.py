@@ -7,6 +7,7 @@ import re
 import pytest
 import yaml
 from format_files import tar
+from open_bugs import open_bug, the_bug
 
 from harness import new_name, write_records
 
@@ -43,6 +44,7 @@ CASES = [
     ("energon-splits", energon(name="split.json", dump=json.dumps), 6),
     ("energon-splits", energon(dump=lambda x: yaml.dump(x, default_flow_style=None)), 6),
     ("energon-splits", energon({"train": ["shards/s_000.tar"]}), 6),
+    ("energon-splits", energon({"fit": SPLITS["train"], "dev": SPLITS["val"]}), 6),
     ("energon-exclusions", energon(ALL_TRAIN, ["shards/s_001.tar/1a"]), 6),
     ("energon-exclusions", energon(ALL_TRAIN, ["shards/s_001.tar"]), 6),
     ("lost-partitions", both_labels("a.jsonl", JSON), 4),
@@ -108,6 +110,14 @@ def test_partitions_that_are_added_as_parts_keep_their_rule(cluster, name, table
         assert "--allow lost-partitions" in cluster.fail(*command)
         cluster.run(*command, "--allow=lost-partitions")
         assert b"Already have" in cluster.run(*command)
+
+
+@open_bug("a file without an extension is taken for plain lines, which have no columns")
+def test_partitions_of_text_without_an_extension_are_refused(eshuf, table, tmp_path):
+    folder = table(both_labels("000000_0", b"1\x01one\n2\x01two\n"))
+    answer = eshuf.attempt("shuffle", folder, "-o", tmp_path / "out")
+    with the_bug():
+        assert "--allow lost-partitions" in answer.stderr
 
 
 def test_a_column_in_the_header_of_tsv_is_not_called_lost(eshuf, table, shuffle, tmp_path):

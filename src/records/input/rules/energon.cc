@@ -129,21 +129,22 @@ std::vector<Prepared> FindPrepared(const Evidence& evidence) {
 
 void CheckEnergonSplits(const Evidence& evidence) {
   for (const Prepared& dataset : FindPrepared(evidence)) {
-    std::map<std::string, std::string> splits;  // By tar.
+    std::map<std::string, std::set<std::string>> splits;  // With those of their tars that are read.
     ReadEntries(ReadFile(dataset.split_file).value_or(""),
                 [&](std::string_view list, const std::string& path) {
-                  if (list == kExclude || !dataset.tars.contains(path)) return;
-                  if (std::string& split = splits[path]; split != "train") split = list;
+                  if (list != kExclude && dataset.tars.contains(path))
+                    splits[std::string(list)].insert(path);
                 });
-    const auto trains = [&](const std::string& tar) { return splits[tar] == "train"; };
-    const auto training = std::ranges::find_if(dataset.tars, trains);
-    const auto other = std::ranges::find_if_not(dataset.tars, trains);
-    if (training == dataset.tars.end() || other == dataset.tars.end()) continue;
+    if (splits.empty()) continue;
+    const auto& [name, tars] = *std::ranges::max_element(
+        splits, {}, [](const auto& split) { return split.second.size(); });
+    const auto other = std::ranges::find_if_not(
+        dataset.tars, [&tars](const std::string& tar) { return tars.contains(tar); });
+    if (other == dataset.tars.end()) continue;
     throw BrokenRule(
-        "by {}, {} is of the split train, but {} is of {}, so their samples would be mixed. Name "
-        "only the shards of one split",
-        dataset.split_file, *training, *other,
-        splits[*other].empty() ? "no split" : "the split " + splits[*other]);
+        "by {}, {} is of the split {}, but {} is not, so held-out samples would be mixed with "
+        "others. Name only the shards of one split",
+        dataset.split_file, *tars.begin(), name, *other);
   }
 }
 
