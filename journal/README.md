@@ -158,6 +158,7 @@ To understand the design, read the first entry of each group, in this order.
 | [rare-seeds](rare-seeds.md) | What long sweeps found, and where the simulator itself was wrong. |
 | [fault-testing](fault-testing.md) | Clients are recorded under faults, and the record is checked against the promises. |
 | [promises-checked](promises-checked.md) | Each promise of 0.4.0 and its check. Overlapping faults under 32 teams showed four bugs, and no loss. |
+| [operating-checked](operating-checked.md) | Closed restores, notices, churn and foreign folders under load broke no promise. Drains were slow to end. |
 | [changed-tests-checked](changed-tests-checked.md) | Which changes made tests weaker, and their repair. |
 | [cost-of-correctness](cost-of-correctness.md) | Checking whole files, and the other first fixes after 0.4.0, cost no time that could be measured. |
 | [fixes-tested-after-040](fixes-tested-after-040.md) | What testers made of those fixes, and the leads that remain. |
