@@ -61,3 +61,17 @@ the parameter `run` of a strided read keep their names, since users see them.
 Memory planning looked as if it were written twice, and mostly is not. One machine shares a budget among threads and sizes
 pieces for caches and disks, while the cluster sizes tasks for links and pools. Both already took the engine's needs from
 `OrderScratchBytes` and `RecordBytesMax`. The only true twin left was the 14 MB that the program itself takes.
+
+## The coordinator's folders, after 0.5.0
+
+`fleet/` mixed membership with the counting of copies, `core/` held whatever was shared, and `cleanup/` held the restore. They were regrouped by subject in one commit.
+The first plan had six new folders. The includes allowed it only with four more. `holdings/` needs the coordinator's context, and the driver must not see that, so it could not join `replicas/`.
+`probes/` needs `Fleet`, which `membership/` must not. `scheduling/` lies between `membership/` and `documents/`, and `context/` above both. The logic of `api/membership.cc` did not move, since that was no mechanical change.
+
+## The quick tier of tests
+
+On a busy machine, the black-box tests took 18,500 s in all. Faults had 5,500 of those, trainers 3,500, `cluster/` 2,600 and the statistical tests 1,200. So `scripts/test quick` takes the folders that start few
+processes, less four slow files, and the sample of the others that the sanitizers run. A list of slow tests by their measured times would go stale. The tier has not been timed on a quiet machine.
+
+A precompiled header of the standard library, fmt, JSON and protobuf took two files from 6.2 to 4.2 s, and from 13.7 to 10.5 s. `-O1` saved only 7%, since parsing is over half of the time.
+The header was not adopted: it hides missing includes, and I expected it to keep checkouts from sharing a compiler cache.
