@@ -34,6 +34,13 @@ std::string WhatHoldsUp(const Member& worker, const pb::ExportProgress& told) {
   return fmt::format("the output folder or the records' holders to answer {}", name);
 }
 
+// A rebuild is then as stuck as the export, and is no reason to wait longer.
+bool AllDisksStall(const Roster& roster) {
+  const std::vector<const Member*> workers = roster.Usable();
+  const auto stalls = [](const Member* worker) { return worker->heartbeat.disk_stalls(); };
+  return !workers.empty() && std::ranges::all_of(workers, stalls);
+}
+
 std::string WithDoubtOfSharing(std::string_view cause, std::string_view folder) {
   return fmt::format("{}; do all workers and coordinators share {}?", cause, folder);
 }
@@ -239,7 +246,7 @@ Task<> ExportRun::Delegate(Work work, uint64_t shard, WorkerId preferred) {
       }
     }
     RequireWillingWorker();
-    if (reads_->rebuilder.IsRebuilding(JobId(epoch_.job.id()))) {
+    if (reads_->rebuilder.IsRebuilding(JobId(epoch_.job.id())) && !AllDisksStall(fleet_.roster)) {
       last_progress_ = fleet_.host.Now();
       state_->waiting_for = "lost records to be rebuilt";
     }
