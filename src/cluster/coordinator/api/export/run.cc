@@ -275,16 +275,16 @@ Task<> ExportRun::Ask(const Member& worker, Work work, uint64_t shard, Progress&
   RpcClient::Call call = co_await fleet_.rpc.Open(worker.peer(), kWorkerPatience);
   co_await call->Send(request);
   pb::ExportProgress told;
-  for (Instant moved = fleet_.host.Now(), disk_answered = moved; !told.done();) {
+  // If no other disk is better, this one gets the export's patience, which no attempt renews.
+  Instant disk_answered = last_progress_;
+  for (Instant moved = fleet_.host.Now(); !told.done();) {
     if (!worker.heartbeat.disk_stalls()) disk_answered = fleet_.host.Now();
-    // If no other disk is better, this one gets all the export's patience.
-    if (worker.stuck()
-            ? fleet_.host.Now() - moved > kWorkerPatience
-            : fleet_.host.Now() - std::max(moved, disk_answered) > kReadPatienceDefault) {
+    if (worker.stuck() ? fleet_.host.Now() - moved > kWorkerPatience
+                       : fleet_.host.Now() - disk_answered > kReadPatienceDefault) {
       throw Error(ErrorKind::kUnavailable, "its disk hangs");
     }
     co_await call->Receive(told);
-    if (told.bytes() != progress.bytes) moved = fleet_.host.Now();
+    if (told.bytes() != progress.bytes) disk_answered = moved = fleet_.host.Now();
     if (fleet_.host.Now() - moved > kExportStandstill) NoteWait(WhatHoldsUp(worker, told));
     state_->bytes_done += told.bytes() - std::exchange(progress.bytes, told.bytes());
     if (progress.bytes <= progress.bytes_most) continue;
