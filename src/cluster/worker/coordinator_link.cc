@@ -31,6 +31,20 @@ void CoordinatorLink::NoteForeign(size_t index, const Error& refusal) {
   if (favourite_ == index) favourite_ = (index + 1) % peers_.size();
 }
 
+void CoordinatorLink::NoteAccepted(size_t index, const pb::HeartbeatReply& reply) {
+  Host& host = rpc_->host();
+  on_cluster_(reply.cluster());
+  refusing_.erase(index);
+  heard_at_[index] = host.Now();
+  score_.RaiseTo(reply.score(), host.Now());
+  if (reply.has_disk_share_kept()) disk_share_kept_ = reply.disk_share_kept();
+  if (reply.make_way()) make_way_until_ = host.Now() + (2 * kHeartbeatInterval);
+  if (reply.rescues()) rescues_until_ = host.Now() + (2 * kHeartbeatInterval);
+  if (const int64_t time = reply.unix_seconds(); time != 0) {
+    clock_offsets_[index] = (time * 1s) - host.Now().time_since_epoch();
+  }
+}
+
 Task<> CoordinatorLink::SendHeartbeats(std::function<pb::Heartbeat()> describe) {
   co_await ForEach(rpc_->host(), peers_.size(), peers_.size(), [&](size_t index) {
     return AtPriority(rpc_->host(), Priority::kInteractive, SendHeartbeatsTo(index, describe));
@@ -51,16 +65,7 @@ Task<> CoordinatorLink::SendHeartbeatsTo(size_t index,
       is_twin_ |= reply.value().is_twin();
       if (refusing_.insert(index).second) host.Log("worker_refused", "{}", reply.value().refusal());
     } else if (reply.ok()) {
-      on_cluster_(reply.value().cluster());
-      refusing_.erase(index);
-      heard_at_[index] = host.Now();
-      score_.RaiseTo(reply.value().score(), host.Now());
-      if (reply.value().has_disk_share_kept()) disk_share_kept_ = reply.value().disk_share_kept();
-      if (reply.value().make_way()) make_way_until_ = host.Now() + (2 * kHeartbeatInterval);
-      if (reply.value().rescues()) rescues_until_ = host.Now() + (2 * kHeartbeatInterval);
-      if (const int64_t time = reply.value().unix_seconds(); time != 0) {
-        clock_offsets_[index] = (time * 1s) - host.Now().time_since_epoch();
-      }
+      NoteAccepted(index, reply.value());
     } else if (failing != reply.error().what()) {
       host.Log("coordinator_unreachable", "{}: {}", peers_[index].address(), reply.error().what());
     }

@@ -69,6 +69,7 @@ class CoordinatorLink {
 
   Task<> ThrowOnceSilent(size_t index);
   void NoteForeign(size_t index, const Error& refusal);
+  void NoteAccepted(size_t index, const pb::HeartbeatReply& reply);
   Task<> SendHeartbeatsTo(size_t index, const std::function<pb::Heartbeat()>& describe);
 
   RpcClient* rpc_;
