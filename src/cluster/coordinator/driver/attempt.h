@@ -53,6 +53,10 @@ struct Attempt : AttemptId {
   std::optional<Error> failure;
   bool extra = false;        // Some of its range has been given out before.
   bool unreachable = false;  // Whether the failure is the call's and not the task's.
+  uint32_t places_end = 0;   // Of an order task. It is below its id's once the task has been split.
+
+  // What an order task is still to make.
+  [[nodiscard]] CellRange places() const { return {.begin = range.begin, .end = places_end}; }
 };
 
 }  // namespace eshuf

@@ -31,6 +31,7 @@ void Attempts::Start(AttemptId id, std::string details, Scheduler::Seat seat) {
   Entry& entry = added->second;
   entry.seat = std::move(seat);
   static_cast<AttemptId&>(entry.attempt) = id;
+  entry.attempt.places_end = id.range.end;
   entry.attempt.begun = entry.attempt.moved = entry.attempt.gained = fleet_.host.Now();
   for (uint32_t unit = id.range.begin; unit < id.range.end; ++unit) {
     entry.attempt.extra |= given_out_.at(id.kind).at(unit);
@@ -105,6 +106,13 @@ void Attempts::Cancel(AttemptId id) {
   request.set_job(job_id_);
   id.WriteTo(*request.mutable_id());
   fleet_.rpc.Tell(fleet_.roster.Find(id.worker)->peer(), request, kTaskCallPatience);
+}
+
+void Attempts::Narrow(AttemptId id, uint32_t end) {
+  Attempt& attempt = entries_.at(id).attempt;
+  CHECK(id.cells().begin < end && end < attempt.places_end);
+  attempt.places_end = end;
+  conversations_.at(id.worker).Poke();
 }
 
 std::optional<Attempt> Attempts::TakeEnded() {

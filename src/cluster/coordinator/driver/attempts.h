@@ -30,6 +30,9 @@ class Attempts {
   void Start(AttemptId id, std::string details = "", Scheduler::Seat seat = {});
   void Cancel(AttemptId id);
 
+  // Has an order task give up its places from `end` on. It may deliver them all the same.
+  void Narrow(AttemptId id, uint32_t end);
+
   // One that has ended, and so is no longer under way.
   std::optional<Attempt> TakeEnded();
 

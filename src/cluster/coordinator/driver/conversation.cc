@@ -142,6 +142,14 @@ Task<> Conversation::Ask(Channel& channel) {
   const SharedBytes shared =
       bulletin.Since(pulls ? std::exchange(told_serial_, bulletin.serial()) : bulletin.serial());
   request_.clear_asked();
+  request_.clear_narrowed();
+  for (const Topic& topic : topics_) {
+    const Attempt& attempt = *topic.attempt;
+    if (topic.has_ended() || attempt.places_end == attempt.range.end) continue;
+    pb::NarrowedTask& narrowed = *request_.add_narrowed();
+    attempt.WriteTo(*narrowed.mutable_id());
+    narrowed.set_end(attempt.places_end);
+  }
   int places = 0;
   for (Topic& topic : topics_) {
     topic.place.reset();

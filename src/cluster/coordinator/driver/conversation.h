@@ -40,6 +40,9 @@ class Conversation {
   void Add(Attempt& attempt, std::string details);
   void Remove(const Attempt& attempt);
 
+  // The worker is told the driver's news at once.
+  void Poke() { PokeAt(asked_); }
+
   // The worker is told at once if an order task may be waiting for the bulletin's new list.
   void NoteNewList();
 

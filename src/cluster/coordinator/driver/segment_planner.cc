@@ -203,6 +203,19 @@ std::vector<uint8_t> SegmentPlanner::WavesNeeded() const {
   return std::ranges::count(by_best, 1) > 0 ? by_best : by_others;
 }
 
+std::vector<CellRange> SegmentPlanner::PlacesLacking(uint32_t wave) const {
+  std::vector<CellRange> lacking;
+  for (const Attempt* attempt : attempts_->Orders()) {
+    const auto& lacks = attempt->status.lacks_wave();
+    const bool has_wave = std::cmp_less(wave, lacks.size()) && !lacks[static_cast<int>(wave)];
+    if (has_wave || attempt->status.done()) continue;
+    const CellRange places = attempt->places();
+    if (lacking.empty() || lacking.back().end < places.begin) lacking.push_back(places);
+    lacking.back().end = std::max(lacking.back().end, places.end);
+  }
+  return lacking;
+}
+
 // It would only keep its worker's disk, link or cores busy, which the job may yet need.
 bool SegmentPlanner::IsLeftBehind(const Attempt& attempt) const {
   if (crew_->LateWith(attempt.worker) != Late::kWaves || IsOnTime(attempt) ||

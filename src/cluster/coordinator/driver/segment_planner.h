@@ -51,6 +51,9 @@ class SegmentPlanner {
   // A flag for each wave that is lacked by a task that is worth waiting for.
   [[nodiscard]] std::vector<uint8_t> WavesNeeded() const;
 
+  // The places of the tasks that lack any slot of this wave, ascending, with neighbours joined.
+  [[nodiscard]] std::vector<CellRange> PlacesLacking(uint32_t wave) const;
+
   // Takes back all tasks that are under way, to be given out again.
   void RecallAll();
 
