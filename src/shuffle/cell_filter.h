@@ -1,62 +1,48 @@
-// The cells that an exchange wants: all of them for a shuffle, and the lost ones for a rebuild.
+// The places that a run holds: all of them at first, and later only those that still lack its
+// slots. See shuffle/deal.h for how places and cells differ.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
+#include <memory>
 #include <span>
-#include <vector>
 
-#include "runtime/base/error.h"
 #include "shuffle/cells.h"
+#include "shuffle/deal.h"
 
 namespace eshuf {
 
+// Copies share their tables.
 class CellFilter {
  public:
-  // `ranges` ascend and do not overlap, or it throws kInvalid. Without any, all cells are wanted.
-  explicit CellFilter(std::span<const CellRange> ranges = {}) {
-    for (const CellRange range : ranges) {
-      if (range.begin >= range.end || (!all() && range.begin < entries_.back().range.end)) {
-        throw Error(ErrorKind::kInvalid, "the wanted cells do not ascend");
-      }
-      entries_.push_back({.range = range, .before = all() ? 0 : CountBefore(range.begin)});
-    }
+  // It wants all places.
+  CellFilter() = default;
+
+  // `places` ascend, do not overlap and lie among the `cells`, or it throws kInvalid. Without any,
+  // all are wanted.
+  CellFilter(std::span<const CellRange> places, uint32_t cells, Deal deal = {});
+
+  [[nodiscard]] bool all() const { return tables_ == nullptr; }
+
+  // How many wanted places are lower than `place`.
+  [[nodiscard]] uint32_t CountBefore(uint32_t place) const;
+
+  [[nodiscard]] bool Wants(CellRange places) const {
+    return places.begin <= places.end &&
+           CountBefore(places.end) - CountBefore(places.begin) == places.size();
   }
 
-  [[nodiscard]] bool all() const { return entries_.empty(); }
+  // The next two are for a filter that does not want all.
 
-  // How many wanted cells are lower than `cell`.
-  [[nodiscard]] uint32_t CountBefore(uint32_t cell) const {
-    if (all()) return cell;
-    const Entry& entry = EntryAt(cell);
-    return entry.before + std::clamp(cell, entry.range.begin, entry.range.end) - entry.range.begin;
-  }
+  // Clears the flag of each record whose key prefix lies in a cell that is not wanted.
+  void KeepWanted(std::span<const uint64_t> keys, std::span<uint8_t> flags) const;
 
-  [[nodiscard]] bool Wants(uint32_t cell) const {
-    if (all()) return true;
-    const CellRange range = EntryAt(cell).range;
-    return range.begin <= cell && cell < range.end;
-  }
-
-  [[nodiscard]] bool Wants(CellRange range) const {
-    return range.begin <= range.end &&
-           CountBefore(range.end) - CountBefore(range.begin) == range.size();
-  }
+  // How many wanted places are lower than that of `cell`, which is wanted.
+  [[nodiscard]] uint32_t RankOfCell(uint32_t cell) const;
 
  private:
-  struct Entry {
-    CellRange range;
-    uint32_t before;  // Wanted cells.
-  };
+  struct Tables;
 
-  // The last that begins at or before `cell`, or else the first.
-  [[nodiscard]] const Entry& EntryAt(uint32_t cell) const {
-    return *(std::ranges::upper_bound(entries_.begin() + 1, entries_.end(), cell, {},
-                                      [](const Entry& entry) { return entry.range.begin; }) -
-             1);
-  }
-
-  std::vector<Entry> entries_;
+  std::shared_ptr<const Tables> tables_;
 };
 
 }  // namespace eshuf

@@ -30,11 +30,13 @@ void Sift(std::span<uint8_t> chosen, const auto& fill, const auto& keep) {
 
 void KeepWantedCells(const ExchangePlan& plan, uint64_t first_number, std::span<uint8_t> chosen) {
   KeyCipher cipher(plan.job_key);
-  const auto keys = [&](size_t done, std::span<uint64_t> values) {
-    std::iota(values.begin(), values.end(), first_number + done);
-    cipher.ToKeyPrefixes(values);
-  };
-  Sift(chosen, keys, [&](uint64_t key) { return plan.wanted.Wants(CellOf(key, plan.cells)); });
+  std::array<uint64_t, Draws::kBatch> batch;
+  for (size_t done = 0; done < chosen.size(); done += batch.size()) {
+    const auto keys = std::span(batch).first(std::min(batch.size(), chosen.size() - done));
+    std::iota(keys.begin(), keys.end(), first_number + done);
+    cipher.ToKeyPrefixes(keys);
+    plan.wanted.KeepWanted(keys, chosen.subspan(done));
+  }
 }
 
 bool IsCertain(const SourcePlace& place, uint64_t appearance) {

@@ -71,10 +71,7 @@ void ChooseCells(const ExchangePlan& plan, std::span<const NumberedBlock> blocks
     if (plan.deal.tasks > 1) TurnIntoPlaces(plan, cell_of, marks);
     return;
   }
-  for (uint32_t& cell : cell_of) {
-    CHECK(plan.wanted.Wants(cell));
-    cell = plan.wanted.CountBefore(cell);
-  }
+  for (uint32_t& cell : cell_of) cell = plan.wanted.RankOfCell(cell);
 }
 
 // A counting sort, which leaves in `cell_ends` where each cell's places end.

@@ -16,7 +16,7 @@ struct ExchangePlan {
   uint64_t records = 0;  // A bound will do.
   uint32_t cells = 1;
   CellFilter wanted{};
-  Deal deal{};                                // Only if all cells are wanted.
+  Deal deal{};
   std::shared_ptr<const pb::MixRules> mix{};  // Or null, if every record appears once.
 
   // Every record's number is less than this.

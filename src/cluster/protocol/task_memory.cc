@@ -21,13 +21,15 @@ uint64_t KeyBytesMax(const pb::ExchangeJob& job, uint32_t range_cells) {
 
 }  // namespace
 
-ExchangePlan PlanOf(const pb::ExchangeJob& job) {
+ExchangePlan PlanOf(const pb::ExchangeJob& job, const pb::RunTask& run) {
   std::vector<CellRange> wanted;
-  for (const pb::CellRange& range : job.wanted()) wanted.push_back(CellsOf(range));
+  for (const pb::CellRange& range : run.wanted().empty() ? job.wanted() : run.wanted()) {
+    wanted.push_back(CellsOf(range));
+  }
   return {.job_key = job.key(),
           .records = job.records(),
           .cells = job.cells(),
-          .wanted = CellFilter(wanted),
+          .wanted = CellFilter(wanted, job.cells(), DealOf(job)),
           .deal = DealOf(job),
           .mix = job.has_mix() ? std::make_shared<pb::MixRules>(job.mix()) : nullptr};
 }
@@ -54,8 +56,12 @@ uint64_t PartitionBytesForRepeat(uint64_t records, uint64_t repeat) {
          PartitionScratchBytes(0, 0);
 }
 
+uint64_t PartitionBytesFixed(const ExchangePlan& plan) {
+  return PartitionScratchBytes(0, plan.CellsWanted());
+}
+
 uint64_t PartitionBytesFixed(const pb::ExchangeJob& job) {
-  return PartitionScratchBytes(0, PlanOf(job).CellsWanted());
+  return PartitionBytesFixed(PlanOf(job));
 }
 
 uint64_t OrderBytesFixed() { return OrderScratchBytes(0) + kFrameBytes; }

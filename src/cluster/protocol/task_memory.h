@@ -15,13 +15,15 @@ constexpr bool IsSmallTask(WorkerMemory memory, uint64_t bytes) {
   return bytes <= memory.WorkBytes() - LargeTaskBytesMax(memory);
 }
 
-ExchangePlan PlanOf(const pb::ExchangeJob& job);
+// With a `run`, it wants only that run's places.
+ExchangePlan PlanOf(const pb::ExchangeJob& job, const pb::RunTask& run = {});
 
 // What a block adds to a partition task, and what the task takes without any. With less, a task
 // writes its run in several parts.
 uint64_t PartitionBytesFor(const pb::Block& block);
 uint64_t PartitionBytesFor(uint64_t records, uint64_t bytes);
 uint64_t PartitionBytesForRepeat(uint64_t records, uint64_t repeat);  // Wanted beyond that.
+uint64_t PartitionBytesFixed(const ExchangePlan& plan);
 uint64_t PartitionBytesFixed(const pb::ExchangeJob& job);
 
 // What all pieces of an order task add up to, on average.

@@ -7,8 +7,10 @@ namespace eshuf {
 RunningTask::RunningTask(TaskContext context, const pb::RunTask& request)
     : context_(std::move(context)),
       pulls_(request.id().kind() == pb::TaskId::ORDER),
+      first_end_(request.id().end()),
       gate_(context_.worker.host),
       work_(context_.worker.host) {
+  if (pulls_) context_.places = CellsOf(request.id());
   context_.extra = request.extra();
   context_.awaited = request.awaited();
   context_.worker.counters.tasks.Add(request.extra());
@@ -30,6 +32,8 @@ Task<> RunningTask::Stop() {
 pb::TaskStatus RunningTask::Status() {
   if (!over()) UpdateSeconds();
   context_.news = 0;
+  if (pulls_ && context_.places.end != first_end_)
+    context_.status.set_places_end(context_.places.end);
   return context_.status;
 }
 
@@ -40,7 +44,7 @@ void RunningTask::UpdateSeconds() {
 
 Task<> RunningTask::Work(const pb::RunTask& request) {
   if (request.id().kind() == pb::TaskId::PARTITION) return RunPartitionTask(context_, request);
-  return RunOrderTask(context_, CellsOf(request.id()));
+  return RunOrderTask(context_);
 }
 
 Task<> RunningTask::Run(pb::RunTask request) {

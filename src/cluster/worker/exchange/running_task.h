@@ -31,6 +31,7 @@ class RunningTask {
   [[nodiscard]] bool has_urgent_news() const { return context_.news > kWavesUnreportedMax; }
 
   pb::TaskStatus Status();
+  void Narrow(uint32_t end) { context_.Narrow(end); }
 
   // Returns once it can be destroyed without waiting for the disk.
   Task<> Stop();
@@ -44,6 +45,7 @@ class RunningTask {
 
   TaskContext context_;
   bool pulls_;
+  uint32_t first_end_;  // Of its id.
   std::optional<Error> failure_;
   OffloadGate gate_;
   TaskGroup work_;

@@ -281,6 +281,10 @@ class ExchangeService {
           .worker = *worker_, .memory = memory_, .run_room = run_room_, .state = job.state};
       job.tasks.try_emplace(KeyOf(task.id()), std::move(context), task);
     }
+    for (const pb::NarrowedTask& narrowed : request.narrowed()) {
+      const auto task = job.tasks.find(KeyOf(narrowed.id()));
+      if (task != job.tasks.end()) task->second.Narrow(narrowed.end());
+    }
     for (const TaskKey& key : keys) {
       if (job.tasks.contains(key)) job.tasks.at(key).asked = worker_->host.Now();
     }

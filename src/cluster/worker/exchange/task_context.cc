@@ -1,8 +1,10 @@
 #include "cluster/worker/exchange/task_context.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "cluster/protocol/task_memory.h"
+#include "cluster/protocol/waves.h"
 
 namespace eshuf {
 namespace {
@@ -26,6 +28,16 @@ Task<MemoryPool::Grant> TaskContext::Begin(pb::TaskId::Kind kind, uint64_t bytes
   started = worker.host.Now();
   granted_bytes = grant.bytes().size();
   co_return grant;
+}
+
+void TaskContext::Narrow(uint32_t end) {
+  if (commits || end <= places.begin || end >= places.end) return;
+  const CellRange kept{.begin = places.begin, .end = end};
+  if (!std::ranges::includes(SegmentsOf(state.job, places), SegmentsOf(state.job, kept))) return;
+  worker.host.Log("range_narrowed", "job {:016x}: cells {} to {} end at {}", state.job.id(),
+                  places.begin, places.end, end);
+  places = kept;
+  state.news.NotifyAll();
 }
 
 void TaskContext::End() {

@@ -56,6 +56,10 @@ struct TaskContext {
   RunRoom& run_room;
   JobState& state;
 
+  // Of an order task. They shrink when it is narrowed, unless it has begun to commit its segments.
+  CellRange places{};
+  bool commits = false;
+
   pb::TaskStatus status;
   std::optional<Instant> started;
   uint64_t granted_bytes = 0;
@@ -72,12 +76,16 @@ struct TaskContext {
     state.tasks_changed->NotifyAll();
   }
 
+  // Has an order task give up its places from `end` on. That does nothing unless one of its
+  // segments ends there.
+  void Narrow(uint32_t end);
+
   // Counts the task, finished or not, towards the worker's speed. Later calls do nothing.
   void End();
 };
 
 // Each leaves its result in the job's runs or in the status.
 Task<> RunPartitionTask(TaskContext& task, const pb::RunTask& request);
-Task<> RunOrderTask(TaskContext& task, CellRange range);
+Task<> RunOrderTask(TaskContext& task);
 
 }  // namespace eshuf

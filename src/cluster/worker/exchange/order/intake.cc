@@ -1,9 +1,8 @@
 #include "cluster/worker/exchange/order/intake.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
-
-#include "cluster/protocol/task_memory.h"
 
 namespace eshuf {
 namespace {
@@ -35,23 +34,22 @@ std::vector<SegmentDrafts::Lane> CarveLanes(const WorkerContext& worker, size_t 
 Intake::Intake(TaskContext& task, SegmentDrafts& drafts, std::span<char> memory)
     : task_(&task),
       drafts_(&drafts),
-      bytes_expected_(PieceBytesExpected(task.state.job, drafts.range().size())),
       memory_(memory),
       lanes_(CarveLanes(task.worker, drafts.size(), memory)),
-      scratch_(
-          Carve<char>(memory, SortBytesOf(task.state.job, drafts.range().size(), memory.size()))),
+      scratch_(Carve<char>(memory, SortBytesOf(task.state.job, task.places.size(), memory.size()))),
       room_(memory.first(memory.size() - kFrameBytes)),
       spill_(task.worker, memory.last(kFrameBytes)),
-      in_parts_(task.state.job.has_waves() || bytes_expected_ > room_.size()),
+      in_parts_(task.state.job.has_waves() || bytes_expected() > room_.size()),
       part_bytes_max_(room_.size() / 4 * 3),
       gaps_{room_},
       stores_(task.worker.host) {}
 
 // The last parts shrink, since the link has nothing to do while the very last is written.
 uint64_t Intake::PartBytes() const {
-  const auto [less, more] = std::minmax(bytes_expected_, bytes_stored_);
-  return std::clamp((more - less) / 3, std::min(room_.size() / 8, bytes_expected_ / 16),
-                    part_bytes_max_);
+  const uint64_t expected = bytes_expected();
+  const auto left =
+      static_cast<uint64_t>(std::abs(1 - share_stored_) * static_cast<double>(expected));
+  return std::clamp(left / 3, std::min(room_.size() / 8, expected / 16), part_bytes_max_);
 }
 
 void Intake::FindGaps() {
@@ -106,6 +104,7 @@ Task<bool> Intake::Take(uint64_t bytes, std::function<Task<>(std::span<char>)> f
     whole = true;
   }
   arrived_.push_back(View(*room));
+  share_arrived_ += static_cast<double>(bytes) / static_cast<double>(bytes_expected() + 1);
   bytes_arrived_ += bytes;
   if (in_parts_ && bytes_arrived_ >= PartBytes()) BeginToStore();
   co_return true;
@@ -122,7 +121,8 @@ Task<> Intake::Receive(Channel& channel, uint64_t bytes) {
 void Intake::BeginToStore() {
   if (storing() || failed() || arrived_.empty()) return;
   in_store_ = std::exchange(arrived_, {});
-  bytes_stored_ += std::exchange(bytes_arrived_, 0);
+  bytes_arrived_ = 0;
+  share_stored_ = share_arrived_;
   store_begun_ = task_->worker.host.Now();
   stores_.Spawn(Store());
 }

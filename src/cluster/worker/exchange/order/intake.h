@@ -15,6 +15,7 @@
 #include <string_view>
 #include <vector>
 
+#include "cluster/protocol/task_memory.h"
 #include "cluster/worker/exchange/order/segment_drafts.h"
 #include "cluster/worker/exchange/order/spill.h"
 #include "cluster/worker/exchange/task_context.h"
@@ -27,7 +28,9 @@ class Intake {
   // `memory` has at least OrderBytesMin. The job's `news` tells when a part has been stored.
   Intake(TaskContext& task, SegmentDrafts& drafts, std::span<char> memory);
 
-  [[nodiscard]] uint64_t bytes_expected() const { return bytes_expected_; }
+  [[nodiscard]] uint64_t bytes_expected() const {
+    return PieceBytesExpected(task_->state.job, task_->places.size());
+  }
   [[nodiscard]] uint64_t PullBytesMax() const { return in_parts_ ? room_.size() / 8 : UINT64_MAX; }
   [[nodiscard]] bool failed() const { return failure_ || spill_.failed(); }
 
@@ -65,7 +68,6 @@ class Intake {
 
   TaskContext* task_;
   SegmentDrafts* drafts_;
-  uint64_t bytes_expected_;
   std::span<char> memory_;
   std::vector<SegmentDrafts::Lane> lanes_;
   std::span<char> scratch_;
@@ -85,7 +87,8 @@ class Intake {
 
   uint64_t large_piece_bytes_ = 0;  // Among the last few dozen. Slots differ in size.
   uint64_t bytes_arrived_ = 0;
-  uint64_t bytes_stored_ = 0;
+  double share_arrived_ = 0;  // So far, of the bytes that are expected. So is the next.
+  double share_stored_ = 0;
   std::optional<Error> failure_;
   TaskGroup stores_;
 };

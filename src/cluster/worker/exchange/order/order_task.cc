@@ -32,7 +32,8 @@ Task<Semaphore::Permit> TurnOf(std::optional<Semaphore>& turns, uint32_t at_once
 }
 
 // To the driver, it is again a task that waits for its memory.
-void BeginAgain(TaskContext& task, CellRange places, std::string_view event) {
+void BeginAgain(TaskContext& task, std::string_view event) {
+  const CellRange places = task.places;
   task.worker.host.Log(event, "job {:016x}: cells {} to {}", task.state.job.id(), places.begin,
                        places.end);
   task.End();
@@ -48,10 +49,10 @@ Task<Puller::End> PullAndWrite(TaskContext& task, PullQueue& queue, SegmentDraft
   if (!job.has_waves()) pull_turn = co_await TurnOf(turns.pulling, job.pulling_tasks());
   Host& host = task.worker.host;
   if (host.Now() < turns.away_until) co_await host.Sleep(turns.away_until - host.Now());
-  const uint64_t bytes = OrderTaskBytes(job, drafts.range().size(), task.worker.memory);
+  const uint64_t bytes = OrderTaskBytes(job, task.places.size(), task.worker.memory);
   const MemoryPool::Grant grant = co_await task.Begin(pb::TaskId::ORDER, bytes, OrderBytesMin());
   Intake intake(task, drafts, grant.bytes());
-  const Puller::End end = co_await Puller(task, drafts.range(), queue, intake).Run();
+  const Puller::End end = co_await Puller(task, queue, intake).Run();
   co_await intake.Close();
   if (end == Puller::End::kLetsGo) co_await intake.Empty();
   if (end != Puller::End::kDone) {
@@ -65,24 +66,26 @@ Task<Puller::End> PullAndWrite(TaskContext& task, PullQueue& queue, SegmentDraft
 }
 
 // None if it must start afresh.
-Task<Segments> MakeSegments(TaskContext& task, CellRange places,
-                            std::span<const CellRange> ranges) {
-  SegmentDrafts drafts(task.worker, task.state, places, ranges);
+Task<Segments> MakeSegments(TaskContext& task) {
+  SegmentDrafts drafts(task);
   Semaphore::Permit write_turn;
   PullQueue queue(task.state.job, task.state.sources, task.worker.host.Random());
   Puller::End end = co_await PullAndWrite(task, queue, drafts, write_turn);
   while (end == Puller::End::kLetsGo) {
-    BeginAgain(task, places, "range_lets_go");
+    BeginAgain(task, "range_lets_go");
     end = co_await PullAndWrite(task, queue, drafts, write_turn);
   }
   if (end == Puller::End::kStartsOver) co_return {};
+  task.commits = true;
   // The next task has the memory while this one waits for the disk.
   co_return co_await drafts.Commit();
 }
 
 // All or none.
-Task<Segments> FindMade(TaskContext& task, std::span<const CellRange> ranges) {
+Task<Segments> FindMade(TaskContext& task) {
   const pb::ExchangeJob& job = task.state.job;
+  const CellRange places = task.places;
+  const std::vector<CellRange> ranges = SegmentsOf(job, places);
   BlobStore& store = task.worker.blobs;
   Segments segments;
   const Result<> found = co_await Try(task.worker.host.Offload([&] {
@@ -93,23 +96,25 @@ Task<Segments> FindMade(TaskContext& task, std::span<const CellRange> ranges) {
     }
     for (const pb::Segment& segment : segments) store.Confirm(segment.blob());
   }));
+  if (task.places != places) co_return co_await FindMade(task);
   if (!found.ok()) segments.clear();
+  task.commits = found.ok();
   co_return segments;
 }
 
 }  // namespace
 
-Task<> RunOrderTask(TaskContext& task, CellRange range) {
+Task<> RunOrderTask(TaskContext& task) {
+  const CellRange range = task.places;
   if (range.begin >= range.end || range.end > task.state.job.cells()) {
     throw Error(ErrorKind::kInvalid, "the job has no cells {} to {}", range.begin, range.end);
   }
-  const std::vector<CellRange> ranges = SegmentsOf(task.state.job, range);
-  Segments made = co_await FindMade(task, ranges);
-  if (made.empty()) made = co_await MakeSegments(task, range, ranges);
+  Segments made = co_await FindMade(task);
+  if (made.empty()) made = co_await MakeSegments(task);
   while (made.empty()) {
-    BeginAgain(task, range, "range_begun_afresh");
+    BeginAgain(task, "range_begun_afresh");
     task.extra = true;
-    made = co_await MakeSegments(task, range, ranges);
+    made = co_await MakeSegments(task);
   }
   task.status.mutable_segments()->Assign(made.begin(), made.end());
 }

@@ -49,11 +49,10 @@ uint64_t SlotsIn(const std::vector<SlotRange>& runs) {
 
 }  // namespace
 
-Puller::Puller(TaskContext& task, CellRange range, PullQueue& queue, Intake& intake)
+Puller::Puller(TaskContext& task, PullQueue& queue, Intake& intake)
     : task_(&task),
       host_(&task.worker.host),
       job_(&task.state.job),
-      range_(range),
       intake_(&intake),
       queue_(&queue),
       begun_(host_->Now()),
@@ -370,7 +369,7 @@ Task<> Puller::PullFrom(Source& source) {
 // False unless the runs are in this worker's memory, and there is room. A pull may be cancelled at
 // any time, so it must not wait for a disk.
 Task<bool> Puller::CopyOwn(Source& source) {
-  PieceReader pieces(task_->state.plan, range_);
+  PieceReader pieces(task_->state.plan, task_->places);
   for (const SlotRange slots : source.asking) {
     const auto run = task_->state.runs.find(slots);
     if (run == task_->state.runs.end() || std::ranges::any_of(*run->second, &RunPart::on_disk)) {
@@ -391,7 +390,7 @@ Task<> Puller::Receive(Source& source) {
   }
   pb::Pull request;
   request.set_job(task_->state.job.id());
-  SetRange(request, range_);
+  SetRange(request, task_->places);
   for (const SlotRange run : source.asking) SetRange(*request.add_runs(), run);
   source.awaits_answer = source.peer.id() != task_->worker.id;
   RpcClient::Call call =

@@ -25,7 +25,8 @@ class Puller {
     kStartsOver  // A new driver has made a run of which it has a part.
   };
 
-  Puller(TaskContext& task, CellRange range, PullQueue& queue, Intake& intake);
+  // Each pull asks for the places that the task has at that moment.
+  Puller(TaskContext& task, PullQueue& queue, Intake& intake);
 
   // It tries again and again, and names the sources at fault in the task's status, for the driver
   // to replace.
@@ -78,7 +79,6 @@ class Puller {
   TaskContext* task_;
   Host* host_;
   const pb::ExchangeJob* job_;
-  CellRange range_;
   Intake* intake_;
 
   PullQueue* queue_;

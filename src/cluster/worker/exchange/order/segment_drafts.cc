@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/protocol/waves.h"
 #include "cluster/store/remote_blobs.h"
 #include "cluster/store/segment.h"
 #include "cluster/store/segment_writer.h"
@@ -30,10 +31,24 @@ std::string NameAsRecorded(const pb::ExchangeJob& job, const pb::Segment& made) 
   throw Error(ErrorKind::kInvalid, "{} came out differently when it was made again", blob.name());
 }
 
-SegmentDrafts::SegmentDrafts(WorkerContext& worker, const JobState& state, CellRange places,
-                             std::span<const CellRange> ranges)
-    : worker_(&worker), state_(&state), range_(places), cells_(ranges.begin(), ranges.end()) {
-  for (const CellRange range : ranges) drafts_.push_back({.range = range});
+SegmentDrafts::SegmentDrafts(const TaskContext& task)
+    : worker_(&task.worker),
+      state_(&task.state),
+      task_(&task),
+      range_(task.places),
+      cells_(SegmentsOf(task.state.job, range_)) {
+  for (const CellRange range : cells_) drafts_.push_back({.range = range});
+}
+
+Task<> SegmentDrafts::DropGivenUp() {
+  if (std::exchange(range_, task_->places) == task_->places) co_return;
+  const std::vector<CellRange> kept = SegmentsOf(state_->job, range_);
+  std::vector<Draft> all = std::exchange(drafts_, {});
+  for (Draft& draft : all) {
+    if (std::ranges::binary_search(kept, draft.range)) drafts_.push_back(std::move(draft));
+  }
+  CHECK(drafts_.size() == kept.size());
+  co_await worker_->host.Offload([&] { all.clear(); });
 }
 
 Task<> SegmentDrafts::RunLane(const Work& work, size_t& next, size_t count, size_t lane) {
@@ -111,6 +126,7 @@ Task<> SegmentDrafts::Store(Pieces part, bool last, std::span<char> scratch,
       worker_->host.Log("range_woven", "job {:016x}: cells {} to {}", state_->job.id(),
                         range_.begin, range_.end);
     }
+    co_await DropGivenUp();
     const auto write = [&](Draft& draft, size_t lane) { Write(draft, sorted, lanes[lane]); };
     co_await ForEachDraft(lanes.size(), write);
     part = {.in_memory = std::move(left_over)};
@@ -125,10 +141,12 @@ Task<> SegmentDrafts::Finish(std::span<char> memory, size_t cores) {
     draft.notes.reset();
     draft.blob->Evict();  // That starts the disk on it.
   };
+  co_await DropGivenUp();
   if (woven_) co_await ForEachDraft(cores, finish);
 }
 
 Task<std::vector<pb::Segment>> SegmentDrafts::Commit() {
+  co_await DropGivenUp();
   std::vector<pb::Segment> segments;
   for (Draft& draft : drafts_) {
     draft.segment.mutable_blob()->set_name(NameAsRecorded(state_->job, draft.segment));

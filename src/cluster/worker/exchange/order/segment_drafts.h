@@ -24,11 +24,9 @@ std::string NameAsRecorded(const pb::ExchangeJob& job, const pb::Segment& made);
 // One call at a time.
 class SegmentDrafts {
  public:
-  // `ranges` are the cells at the task's places.
-  SegmentDrafts(WorkerContext& worker, const JobState& state, CellRange places,
-                std::span<const CellRange> ranges);
+  // Those of the task's places. Each later step first drops those that the task has given up.
+  explicit SegmentDrafts(const TaskContext& task);
 
-  [[nodiscard]] CellRange range() const { return range_; }  // Of places.
   [[nodiscard]] size_t size() const { return drafts_.size(); }
 
   // The memory of a thread that writes.
@@ -37,7 +35,8 @@ class SegmentDrafts {
     std::span<char> stage;  // For Appender::WriteThrough. None needs any.
   };
 
-  // Sorts a part and writes it, in several steps if `scratch` is too small for its records.
+  // Sorts a part and writes it, in several steps if `scratch` is too small for its records. The
+  // part may have records of places that have been given up.
   Task<> Store(Pieces part, bool last, std::span<char> scratch, std::span<const Lane> lanes);
 
   // After the last part. It leaves no more work that needs memory.
@@ -61,12 +60,14 @@ class SegmentDrafts {
   Task<> InLanes(size_t lanes, size_t count, Work work);
   Task<> RunLane(const Work& work, size_t& next, size_t count, size_t lane);
   Task<> ForEachDraft(size_t lanes, std::function<void(Draft&, size_t)> work);
+  Task<> DropGivenUp();
   void Write(Draft& draft, SortedRange& sorted, Lane lane) const;
 
   WorkerContext* worker_;
   const JobState* state_;
-  CellRange range_;
-  std::vector<CellRange> cells_;
+  const TaskContext* task_;
+  CellRange range_;               // The places of the drafts.
+  std::vector<CellRange> cells_;  // Of the places that the task had at first.
   std::vector<Draft> drafts_;
   bool woven_ = false;
   std::optional<Error> failure_;

@@ -99,7 +99,8 @@ Task<> MakeRun(TaskContext& task, const pb::RunTask& request) {
     throw Error(ErrorKind::kInvalid, "a run needs one block for each of its slots");
   }
   WorkerContext& worker = task.worker;
-  const uint64_t fixed = PartitionBytesFixed(task.state.job);
+  const ExchangePlan plan = PlanOf(task.state.job, request);
+  const uint64_t fixed = PartitionBytesFixed(plan);
   if (fixed > LargeTaskBytesMax(worker.memory) / 2) {
     throw Error(ErrorKind::kInvalid, "the job is cut too finely for a worker of {}; raise --memory",
                 FormatSize(worker.memory.total_bytes));
@@ -117,7 +118,7 @@ Task<> MakeRun(TaskContext& task, const pb::RunTask& request) {
   }
   const MemoryPool::Grant grant = co_await task.Begin(
       pb::TaskId::PARTITION, std::min(bytes, LargeTaskBytesMax(worker.memory)), bytes_min);
-  RunMaker maker(task, request, grant.bytes());
+  RunMaker maker(task, request, plan, grant.bytes());
   std::deque<BlockWitness> witnesses;
   for (const pb::BlockSource& source : request.blocks()) {
     BlockWitness* const witness = source.mixed().witnessed()
@@ -135,11 +136,20 @@ Task<> MakeRun(TaskContext& task, const pb::RunTask& request) {
   task.state.runs.insert_or_assign(slots, std::move(run));
 }
 
+bool IsMade(const JobState& state, const pb::RunTask& request) {
+  const auto run = state.runs.find(SlotsOf(request.id()));
+  if (run == state.runs.end()) return false;
+  const auto& wanted = request.wanted().empty() ? state.job.wanted() : request.wanted();
+  if (wanted.empty()) return Holds(*run->second, {.end = state.job.cells()});
+  return std::ranges::all_of(
+      wanted, [&](const pb::CellRange& places) { return Holds(*run->second, CellsOf(places)); });
+}
+
 }  // namespace
 
 Task<> RunPartitionTask(TaskContext& task, const pb::RunTask& request) {
   const SlotRange slots = SlotsOf(request.id());
-  if (!task.state.runs.contains(slots)) co_await MakeRun(task, request);
+  if (!IsMade(task.state, request)) co_await MakeRun(task, request);
   CHECK(task.status.MergeFromString(task.state.appearances.at(slots)));
 }
 

@@ -20,11 +20,12 @@ bool OutgrowsCache(const TaskContext& task) {
 
 }  // namespace
 
-RunMaker::RunMaker(TaskContext& task, const pb::RunTask& request, std::span<char> memory)
-    : task_(&task), request_(&request), memory_(memory), free_(memory) {}
+RunMaker::RunMaker(TaskContext& task, const pb::RunTask& request, const ExchangePlan& plan,
+                   std::span<char> memory)
+    : task_(&task), request_(&request), plan_(&plan), memory_(memory), free_(memory) {}
 
 uint64_t RunMaker::room() const {
-  const uint64_t scratch = PartitionScratchBytes(records_, task_->state.plan.CellsWanted());
+  const uint64_t scratch = PartitionScratchBytes(records_, plan_->CellsWanted());
   return free_.size() - std::min<uint64_t>(free_.size(), scratch);
 }
 
@@ -66,7 +67,7 @@ SourceBlock RunMaker::InSource(const NumberedBlock& records) const {
 }
 
 Task<std::span<const uint8_t>> RunMaker::Add(NumberedBlock records) {
-  const ExchangePlan& plan = task_->state.plan;
+  const ExchangePlan& plan = *plan_;
   SourceBlock block = InSource(records);
   if (witness_ == nullptr && LeavesOutAny(plan, block)) {
     const std::span<uint8_t> chosen = Hold<uint8_t>(records.sizes.size());
@@ -80,7 +81,7 @@ Task<std::span<const uint8_t>> RunMaker::Add(NumberedBlock records) {
 }
 
 bool RunMaker::ReadsOnce() const {
-  const ExchangePlan& plan = task_->state.plan;
+  const ExchangePlan& plan = *plan_;
   if (!plan.wanted.all()) return false;
   if (!plan.mix) return true;
   return AppearancesMax(source_->mixed().repeat()) <= kFewAppearances &&
@@ -114,7 +115,7 @@ Task<> RunMaker::WhileNaming(const Unread& unread, Task<> read) {
 Task<> RunMaker::Scatter(std::span<const NumberedBlock> part, std::span<char> scratch) {
   Host& host = task_->worker.host;
   std::optional<RunScatter> run;
-  co_await host.Offload([&] { run.emplace(task_->state.plan, part, scratch, run_.back().memory); });
+  co_await host.Offload([&] { run.emplace(*plan_, part, scratch, run_.back().memory); });
   while (!part.empty()) {
     if (const auto found = unread_.find(part.front().sizes.data()); found != unread_.end()) {
       Unread& unread = found->second;
@@ -141,7 +142,7 @@ Task<> RunMaker::Scatter(std::span<const NumberedBlock> part, std::span<char> sc
 
 Task<> RunMaker::WritePart(RunParts& parts) {
   WorkerContext& worker = task_->worker;
-  const ExchangePlan& plan = task_->state.plan;
+  const ExchangePlan& plan = *plan_;
   std::span<char> scratch = free_;
   std::span<const NumberedBlock> part;
   uint64_t bytes = 0;
@@ -152,6 +153,7 @@ Task<> RunMaker::WritePart(RunParts& parts) {
   });
   run_.push_back(co_await task_->run_room.Take(worker.host, task_->state.run_files, bytes,
                                                request_->run_bytes_to_follow()));
+  run_.back().places = plan.wanted;
   if (!run_.back().on_disk) co_return co_await Scatter(part, scratch);
   for (auto& [sizes, unread] : std::exchange(unread_, {})) {
     co_await WhileNaming(unread, unread.stored.ReadRecords(unread.offset, {}, {}, unread.room));
@@ -171,7 +173,7 @@ Task<> RunMaker::Flush() {
       }
     });
   }
-  for (RunParts parts(task_->state.plan, blocks_); !parts.done();) co_await WritePart(parts);
+  for (RunParts parts(*plan_, blocks_); !parts.done();) co_await WritePart(parts);
   blocks_.clear();
   witnesses_.clear();
   unread_.clear();

@@ -18,8 +18,9 @@ namespace eshuf {
 
 class RunMaker {
  public:
-  // `request` must outlive it.
-  RunMaker(TaskContext& task, const pb::RunTask& request, std::span<char> memory);
+  // `request` and its `plan` must outlive it.
+  RunMaker(TaskContext& task, const pb::RunTask& request, const ExchangePlan& plan,
+           std::span<char> memory);
 
   // Whether there is room for so many more records, their sizes and their bytes.
   [[nodiscard]] bool Fits(uint64_t records, uint64_t bytes) const;
@@ -72,6 +73,7 @@ class RunMaker {
 
   TaskContext* task_;
   const pb::RunTask* request_;
+  const ExchangePlan* plan_;
   std::span<char> memory_;
   std::span<char> free_;
   int blocks_ended_ = 0;

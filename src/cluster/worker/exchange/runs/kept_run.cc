@@ -16,12 +16,25 @@ Error Damaged() { return {ErrorKind::kCorrupt, "a run was damaged on disk"}; }
 
 }  // namespace
 
+bool Holds(const KeptRun& run, CellRange places) {
+  return std::ranges::all_of(run, [&](const RunPart& part) { return part.places.Wants(places); });
+}
+
+void PieceReader::Add(std::shared_ptr<const KeptRun> run) {
+  if (!Holds(*run, range_)) throw Error(ErrorKind::kNotFound, "the run was made for other cells");
+  runs_.push_back(std::move(run));
+}
+
+RunPiece PieceReader::PieceOf(const RunPart& part) const {
+  return FindPiece({.cells = cells_, .wanted = part.places}, *part.file, part.offset, range_);
+}
+
 uint64_t PieceReader::Locate() {
   first_pieces_.clear();
   uint64_t bytes = 0;
   for (const auto& run : runs_) {
     for (const RunPart& part : *run) {
-      const RunPiece piece = FindPiece(plan_, *part.file, part.offset, range_);
+      const RunPiece piece = PieceOf(part);
       if (piece.size == 0 && piece.crc_before != piece.crc_after) throw Damaged();
       if (first_pieces_.size() < kPiecesRemembered) first_pieces_.push_back(piece);
       bytes += piece.size;
@@ -34,8 +47,7 @@ void PieceReader::EnterNextPiece(Position& at) const {
   for (; at.run < runs_.size() && at.part == runs_[at.run]->size(); at.part = 0) ++at.run;
   if (at.run == runs_.size()) throw Damaged();
   const RunPart& part = (*runs_[at.run])[at.part++];
-  at.piece = at.passed < first_pieces_.size() ? first_pieces_[at.passed]
-                                              : FindPiece(plan_, *part.file, part.offset, range_);
+  at.piece = at.passed < first_pieces_.size() ? first_pieces_[at.passed] : PieceOf(part);
   if (at.piece.size > at.left) throw Damaged();
   ++at.passed;
   at.left -= at.piece.size;

@@ -21,17 +21,21 @@ struct RunPart {
   uint64_t offset = 0;
   bool on_disk = false;
   std::span<char> memory{};  // All of the file, if it is not on disk.
+  CellFilter places{};       // Those that it holds. Its marks count only those.
 };
 
 using KeptRun = std::vector<RunPart>;
+
+bool Holds(const KeptRun& run, CellRange places);
 
 // One range of cells of several runs, read end to end. It may outlive the runs.
 // Locate and Read block, and any thread may call them. A call that throws changes nothing.
 class PieceReader {
  public:
-  PieceReader(ExchangePlan plan, CellRange range) : plan_(std::move(plan)), range_(range) {}
+  PieceReader(const ExchangePlan& plan, CellRange range) : cells_(plan.cells), range_(range) {}
 
-  void Add(std::shared_ptr<const KeptRun> run) { runs_.push_back(std::move(run)); }
+  // Throws kNotFound if the run was made for other places.
+  void Add(std::shared_ptr<const KeptRun> run);
 
   // Once, after the last Add. Returns the bytes of all pieces. Throws kCorrupt.
   uint64_t Locate();
@@ -50,9 +54,10 @@ class PieceReader {
     const RunPart* from = nullptr;  // That piece is.
   };
 
+  [[nodiscard]] RunPiece PieceOf(const RunPart& part) const;
   void EnterNextPiece(Position& at) const;
 
-  ExchangePlan plan_;
+  uint32_t cells_;
   CellRange range_;
   std::vector<std::shared_ptr<const KeptRun>> runs_;
   std::vector<RunPiece> first_pieces_;  // The others are looked up again, since they may be many.

@@ -39,6 +39,7 @@ class KeptRunTest : public testing::Test {
           {.first_number = first, .bytes = bytes_, .sizes = sizes_, .chosen = chosen}};
       run.push_back(
           host_->Run(room_.Take(*host_, files_, RunBytes(plan, blocks), bytes_to_follow)));
+      run.back().places = plan.wanted;
       WriteRun(plan, blocks, scratch_.bytes(), *run.back().file, run.back().offset);
     }
     return run;
@@ -97,7 +98,7 @@ TEST_F(KeptRunTest, MemoryComesBackOnlyWhenTheLastPieceIsDone) {
 TEST_F(KeptRunTest, AFilteredRunHasTheWantedCellsAndNothingElse) {
   const std::vector<CellRange> wanted{{3, 4}, {4, 60}, {290, 300}};
   ExchangePlan filtered = plan_;
-  filtered.wanted = CellFilter(wanted);
+  filtered.wanted = CellFilter(wanted, plan_.cells);
   const KeptRun whole = Make(plan_, kGiB);
   const KeptRun some = Make(filtered, kGiB);
   uint64_t bytes = 2 * (filtered.CellsWanted() + 1) * sizeof(RunMark);
@@ -106,6 +107,19 @@ TEST_F(KeptRunTest, AFilteredRunHasTheWantedCellsAndNothingElse) {
     bytes += Read(plan_, whole, range).size();
   }
   EXPECT_EQ(some.front().file->Size() + some.back().file->Size(), bytes);
+}
+
+TEST_F(KeptRunTest, ARunForSomePlacesHasWhatAWholeRunHasThereAndRefusesOtherPlaces) {
+  plan_.deal = {.tasks = 7, .segments = 35};
+  const std::vector<CellRange> wanted{{3, 4}, {8, 60}, {290, 300}};
+  ExchangePlan filtered = plan_;
+  filtered.wanted = CellFilter(wanted, plan_.cells, plan_.deal);
+  const KeptRun whole = Make(plan_, kGiB);
+  const KeptRun some = Make(filtered, 0);
+  for (const CellRange range : {wanted[0], wanted[1], wanted[2], CellRange{17, 25}}) {
+    EXPECT_TRUE(Read(plan_, some, range) == Read(plan_, whole, range));
+  }
+  EXPECT_THROW(Read(plan_, some, {3, 9}), Error);
 }
 
 TEST_F(KeptRunTest, ManyPartsShareAFewFiles) {
