@@ -1,6 +1,7 @@
 #include "cluster/protocol/task_memory.h"
 
 #include <algorithm>
+#include <bit>
 #include <memory>
 #include <vector>
 
@@ -78,13 +79,25 @@ uint64_t OrderBytesWanted(const pb::ExchangeJob& job, uint32_t range_cells) {
   return OrderBytesMin() + KeyBytesMax(job, range_cells) + mean + (mean / 16);
 }
 
-uint64_t OrderTaskBytes(const pb::ExchangeJob& job, uint32_t range_cells, WorkerMemory memory) {
+uint64_t OrderTaskBytes(const pb::ExchangeJob& job, uint32_t range_cells, WorkerMemory memory,
+                        uint64_t bytes_taken) {
   const uint64_t bytes = std::min(OrderBytesWanted(job, range_cells), LargeTaskBytesMax(memory));
   if (!job.has_waves()) return bytes;
-  const uint64_t share = ShareStart(job.waves().order_bytes(), range_cells, job.cells());
-  return std::max(std::min({bytes, std::max(share, OrderBytesFixed() + kFrameBytes),
-                            job.waves().order_bytes_each_max()}),
-                  OrderBytesMin());
+  const pb::Waves& waves = job.waves();
+  const uint64_t share = ShareStart(waves.order_bytes(), range_cells, job.cells());
+  const uint64_t left =
+      waves.order_bytes_each_max() - std::min(bytes_taken, waves.order_bytes_each_max());
+  const uint64_t most = bytes_taken == 0 ? FirstOrderBytesMax(waves) : left / 2;
+  // A small heir still needs room for a few pieces beside its fixed part.
+  return std::max(std::min({bytes, share + OrderBytesMin(), most}), OrderBytesMin());
+}
+
+uint64_t FirstOrderBytesMax(const pb::Waves& waves) { return waves.order_bytes_each_max() / 3 * 2; }
+
+// Each takes half of what is left.
+uint32_t HeirsEachMax(const pb::Waves& waves) {
+  const uint64_t left = waves.order_bytes_each_max() - FirstOrderBytesMax(waves);
+  return std::bit_width(left / (OrderBytesMin() + kKiB));
 }
 
 uint64_t SortBytesOf(const pb::ExchangeJob& job, uint32_t range_cells, uint64_t bytes) {

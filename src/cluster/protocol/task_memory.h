@@ -35,8 +35,17 @@ uint64_t OrderBytesWanted(const pb::ExchangeJob& job, uint32_t range_cells);
 uint64_t OrderBytesFixed();
 uint64_t OrderBytesMin();
 
-// What it asks of such a worker, and how much of the `bytes` that it gets are for sorting.
-uint64_t OrderTaskBytes(const pb::ExchangeJob& job, uint32_t range_cells, WorkerMemory memory);
+// What it asks of such a worker, on which the job's other order tasks have `bytes_taken`. In waves
+// it always leaves room for more, since a task that waited for memory would need waves of its own.
+uint64_t OrderTaskBytes(const pb::ExchangeJob& job, uint32_t range_cells, WorkerMemory memory,
+                        uint64_t bytes_taken = 0);
+
+// What a worker's first order tasks in waves take at most, and how many heirs of any size then fit
+// beside them.
+uint64_t FirstOrderBytesMax(const pb::Waves& waves);
+uint32_t HeirsEachMax(const pb::Waves& waves);
+
+// How much of the `bytes` that an order task gets are for sorting.
 uint64_t SortBytesOf(const pb::ExchangeJob& job, uint32_t range_cells, uint64_t bytes);
 
 }  // namespace eshuf

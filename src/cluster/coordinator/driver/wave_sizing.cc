@@ -35,6 +35,11 @@ constexpr uint64_t kHeirsMax = 16;
 // All of a worker's segments are open at once, with two descriptors each.
 constexpr uint64_t kSegmentsEachMax = 128;
 
+// Tasks are split between segments, so a worker's share changes in steps of one of these. Each
+// costs a sync, which a smaller segment is not worth.
+constexpr uint64_t kSegmentsEachWanted = 32;
+constexpr uint64_t kSegmentBytesMin = 512 * kKiB;
+
 // Of the order tasks' memory, for each segment. With less, writing a part costs more than its
 // bytes.
 constexpr uint64_t kStrandRoomBytes = 2 * kMiB;
@@ -104,21 +109,23 @@ bool SizeTasks(const pb::ExchangeJob& job, WavePlan& plan) {
   const uint64_t workers = sizing.workers_on_time;
   const uint64_t tasks_each = sizing.order_tasks_at_once;
   const uint64_t tasks = workers * tasks_each;
-  const uint64_t second_tasks =
-      tasks * DivideUp(std::clamp<uint64_t>(workers - 1, 1, kHeirsMax), tasks_each);
+  const uint64_t second_tasks = tasks * DivideUp(kHeirsMax, tasks_each);
   plan.waves.set_tasks(tasks);
   plan.waves.set_second_tasks(second_tasks);
-  // The rest is for second attempts.
-  const uint64_t room = plan.waves.order_bytes_each_max() / 6 * 5;
+  const uint64_t room = FirstOrderBytesMax(plan.waves);
   // A segment stays smaller than a worker's memory, since a thousandth of it lies on the heap while
   // it is finished or copied.
   const uint64_t segments_each = std::min(room / kStrandRoomBytes, kSegmentsEachMax);
-  const uint64_t segments = std::max(std::min(sizing.order_tasks, workers * segments_each),
-                                     DivideUp(job.bytes(), sizing.memory.total_bytes / 4 * 3));
+  const uint64_t for_splits =
+      std::min(job.bytes() / kSegmentBytesMin, workers * kSegmentsEachWanted);
+  const uint64_t segments =
+      std::max({std::min(sizing.order_tasks, workers * segments_each), for_splits,
+                DivideUp(job.bytes(), sizing.memory.total_bytes / 4 * 3)});
   plan.waves.set_segments(RoundUp(segments, second_tasks));
   const uint64_t for_all = tasks_each * OrderBytesWanted(job, DivideUp(job.cells(), tasks));
-  plan.waves.set_order_bytes(workers *
-                             std::min(room, std::max(for_all / kPartsWanted, kOrderBytesAmple)));
+  const uint64_t fixed = std::min(room, tasks_each * OrderBytesMin());
+  plan.waves.set_order_bytes(
+      workers * std::min(room - fixed, std::max(for_all / kPartsWanted, kOrderBytesAmple)));
   return job.cells() >= tasks;
 }
 

@@ -66,6 +66,18 @@ void Check(const Bed& bed) {
   EXPECT_EQ(waves.second_tasks() % waves.tasks(), 0);
   EXPECT_EQ(waves.segments() % waves.second_tasks(), 0);
   EXPECT_LT(job.bytes() / waves.segments(), memory.total_bytes);
+  EXPECT_GE(waves.segments() / bed.workers, 32);
+
+  // Heirs of a whole share each fit beside the first tasks.
+  *job.mutable_waves() = waves;
+  uint64_t taken = 0;
+  const auto start = [&](uint64_t tasks, uint64_t cells) {
+    for (; tasks > 0; --tasks) taken += OrderTaskBytes(job, cells, memory, taken);
+  };
+  start(plan.sizing.order_tasks_at_once, job.cells() / waves.tasks());
+  start(HeirsEachMax(waves), job.cells() / bed.workers);
+  EXPECT_GE(HeirsEachMax(waves), bed.has_longest_record ? 1 : 2);
+  EXPECT_LE(taken, waves.order_bytes_each_max());
 }
 
 TEST(WaveSizing, JobsGoInWavesWhereverTheirPullsStayWorthWhile) {

@@ -27,6 +27,8 @@ struct OrderTurns {
   std::optional<Semaphore> pulling;  // Tasks in waves need none.
   std::optional<Semaphore> writing;  // Until the segment is synced. It depends on the cores.
 
+  uint64_t bytes_taken = 0;  // By those that have their memory, or wait for it.
+
   // Once a task in waves has given up its memory, none takes any until then.
   Instant away_until;
   Duration away_for{};

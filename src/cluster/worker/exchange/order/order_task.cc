@@ -10,6 +10,7 @@
 #include "cluster/store/segment.h"
 #include "cluster/worker/exchange/order/puller.h"
 #include "cluster/worker/exchange/task_context.h"
+#include "runtime/base/counted.h"
 
 namespace eshuf {
 namespace {
@@ -49,7 +50,9 @@ Task<Puller::End> PullAndWrite(TaskContext& task, PullQueue& queue, SegmentDraft
   if (!job.has_waves()) pull_turn = co_await TurnOf(turns.pulling, job.pulling_tasks());
   Host& host = task.worker.host;
   if (host.Now() < turns.away_until) co_await host.Sleep(turns.away_until - host.Now());
-  const uint64_t bytes = OrderTaskBytes(job, task.places.size(), task.worker.memory);
+  const uint64_t bytes =
+      OrderTaskBytes(job, task.places.size(), task.worker.memory, turns.bytes_taken);
+  const Counted taken(turns.bytes_taken, bytes);
   const MemoryPool::Grant grant = co_await task.Begin(pb::TaskId::ORDER, bytes, OrderBytesMin());
   Intake intake(task, drafts, grant.bytes());
   const Puller::End end = co_await Puller(task, queue, intake).Run();
