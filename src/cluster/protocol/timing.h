@@ -29,6 +29,12 @@ inline constexpr size_t kWavesUnreportedMax = 1;
 // How often a puller notes its late pulls, and a driver looks for what is late.
 inline constexpr Duration kReviewInterval = 100ms;
 
+// A source holds a receiver's question for a run that is not made yet for this long.
+inline constexpr Duration kRunWait = 1s;
+
+// Each end of a pull gives it up once no byte has moved for this long.
+inline constexpr Duration kPullPatience = 15s;
+
 // A driver gives up a call to a worker after this long, and asks at least this often.
 inline constexpr Duration kTaskCallPatience = 3s;
 inline constexpr Duration kTaskPauseMax = 1s;
@@ -47,6 +53,9 @@ inline constexpr Duration kKeepAliveInterval = 4s;
 // A worker that is well is never late with its heartbeat or its answer.
 static_assert(LateAfter(kUsualSilenceMin) >= kHeartbeatInterval + kLateMargin);
 static_assert(kStatusWait < kHeartbeatInterval && kReviewInterval < kLateMargin);
+
+// A source that holds a question does not seem cut off.
+static_assert(LateAfter(kRunWait) < kDeadAfter);
 
 // A dead worker is not tried again before it is missed.
 static_assert(kRestAfterFailure > kDeadAfter);

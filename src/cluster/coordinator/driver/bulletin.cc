@@ -1,6 +1,5 @@
 #include "cluster/coordinator/driver/bulletin.h"
 
-#include <algorithm>
 #include <utility>
 
 namespace eshuf {
@@ -11,12 +10,14 @@ Bulletin::Bulletin(const pb::ExchangeJob& job) : serial_(uint64_t{job.attempt()}
   job_ = shared.SerializeAsString();
 }
 
-void Bulletin::SetOpen(std::span<const uint32_t> waves) {
-  if (std::ranges::equal(waves, open_)) return;
-  for (const uint32_t wave : open_) {
-    if (std::ranges::count(waves, wave) == 0) Withdraw(wave);
-  }
-  open_.assign(waves.begin(), waves.end());
+void Bulletin::Open(uint32_t wave, bool adopted) {
+  ++serial_;
+  open_.push_back({.wave = wave, .opened = adopted ? 0 : serial_});
+}
+
+void Bulletin::Close(uint32_t wave) {
+  Withdraw(wave);
+  std::erase_if(open_, [wave](OpenWave open) { return open.wave == wave; });
   ++serial_;
 }
 
@@ -58,8 +59,9 @@ void Bulletin::Compose() {
   pb::OpenWaves& waves = *head.mutable_open_waves();
   waves.set_serial(serial_);
   waves.set_sources_version(sources_.version());
-  for (const uint32_t wave : open_) {
+  for (const auto [wave, opened] : open_) {
     waves.add_open(wave);
+    waves.add_opened(opened);
     if (!versions_.contains(wave)) continue;
     pb::ReadyWave& ready = *waves.add_ready();
     ready.set_wave(wave);

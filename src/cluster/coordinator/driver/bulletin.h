@@ -6,7 +6,6 @@
 #include <cstdint>
 #include <functional>
 #include <map>
-#include <span>
 #include <string>
 #include <vector>
 
@@ -20,16 +19,15 @@ class Bulletin {
  public:
   explicit Bulletin(const pb::ExchangeJob& job);
 
-  // The oldest first. The lists of all others are withdrawn.
-  void SetOpen(std::span<const uint32_t> waves);
-  [[nodiscard]] size_t waves_open() const { return open_.size(); }
+  // Workers drop what runs they have of a wave that opens, unless it is `adopted` with them.
+  void Open(uint32_t wave, bool adopted = false);
+  void Close(uint32_t wave);
 
   // The number by which lists name this worker.
   uint32_t NumberOf(const pb::Peer& source);
 
   // An open wave is ready while it has a list.
   void List(uint32_t wave, std::vector<ListedRun> runs);
-  void Withdraw(uint32_t wave);
   [[nodiscard]] const std::map<uint32_t, uint64_t>& versions() const {
     return versions_;
   }  // By wave.
@@ -41,11 +39,17 @@ class Bulletin {
   SharedBytes Since(uint64_t serial);
 
  private:
+  struct OpenWave {
+    uint32_t wave;
+    uint64_t opened;
+  };
+
+  void Withdraw(uint32_t wave);
   void Compose();
 
   std::string job_;
   uint64_t serial_;
-  std::vector<uint32_t> open_;
+  std::vector<OpenWave> open_;  // The oldest first.
   std::map<uint32_t, uint64_t> versions_;
   pb::Sources sources_;
   boost::unordered_flat_map<uint64_t, uint32_t> numbers_;  // By id.

@@ -2,14 +2,15 @@
 
 #include <gtest/gtest.h>
 
-#include <array>
-
 namespace eshuf {
 namespace {
 
 class BulletinTest : public testing::Test {
  protected:
-  BulletinTest() { bulletin_.SetOpen(std::array{3U, 1U}); }
+  BulletinTest() {
+    bulletin_.Open(3);
+    bulletin_.Open(1);
+  }
 
   void List(uint32_t wave, const char* address = "host:1") {
     pb::Peer source;
@@ -47,7 +48,8 @@ TEST_F(BulletinTest, AWorkerIsSentEachListOnce) {
 
 TEST_F(BulletinTest, OneThatHasNothingIsSentOnlyTheListsThatHold) {
   for (const uint32_t wave : {3, 1, 1}) List(wave);
-  bulletin_.SetOpen(std::array{1U, 2U});
+  bulletin_.Close(3);
+  bulletin_.Open(2);
   const pb::FollowTasks call = NextCall();
   ASSERT_EQ(call.run_lists_size(), 1);
   ASSERT_EQ(call.open_waves().ready_size(), 1);

@@ -52,7 +52,7 @@ void Conversation::NoteNewList() {
   const auto awaits_it = [this](const Topic& topic) {
     const Attempt& attempt = *topic.attempt;
     if (!setting_->in_waves) return attempt.kind == pb::TaskId::ORDER;
-    return attempt.waves_lacked > 0 && !HasWaveToPull(attempt);
+    return attempt.waves_lacked > 0;
   };
   if (may_poke() && std::ranges::any_of(topics_, awaits_it)) PokeAt(gathers_until_);
 }
@@ -74,17 +74,9 @@ Duration Conversation::PatienceFor(size_t request_bytes) const {
          (Duration(1s) * request_bytes / kSlowestBytesPerSecond);
 }
 
-// A ready one that it lacks and has been told of.
-bool Conversation::HasWaveToPull(const Attempt& attempt) const {
-  return std::ranges::any_of(setting_->bulletin.versions(), [&](const auto& list) {
-    const auto [wave, version] = list;
-    return version <= told_serial_ && attempt.status.lacks_wave().at(static_cast<int>(wave));
-  });
-}
-
-// Late news leaves fewer waves ready, and then it is no longer gathered.
+// News is gathered only while the job has enough waves in hand, and is far from its end.
 Duration Conversation::TimeToGather() const {
-  const size_t enough = std::max(kWavesUnreportedMax + 2, setting_->bulletin.waves_open() / 2);
+  const size_t enough = kWavesUnreportedMax + 2;
   const auto has_far_to_go = [&](const Topic& topic) {
     return topic.attempt->waves_lacked >= enough;
   };
@@ -188,6 +180,7 @@ Task<> Conversation::UntilPokeIsDue() {
 void Conversation::Hear() {
   failures_ = 0;
   state_->answered = host_->Now();
+  state_->unsent_bytes = reply_.unsent_bytes();
   if (!reply_.has_lists()) told_serial_ = 0;
   for (Topic& topic : topics_) {
     if (!topic.place || *topic.place >= reply_.statuses_size()) continue;

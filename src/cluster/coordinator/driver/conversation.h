@@ -64,7 +64,6 @@ class Conversation {
 
   [[nodiscard]] bool has_open_topic() const;
   [[nodiscard]] Duration PatienceFor(size_t request_bytes) const;
-  [[nodiscard]] bool HasWaveToPull(const Attempt& attempt) const;
   [[nodiscard]] bool may_poke() const { return gathers_until_ < asked_ + kStatusWait; }
   [[nodiscard]] Duration TimeToGather() const;
   void PokeAt(Instant time);

@@ -30,7 +30,8 @@ struct WorkerState {
   ByKind<Instant> owes_since{};  // When it last delivered a result, or was given work while idle.
   std::optional<Instant> answered;
   bool given_runs = false;
-  int times_late = 0;  // In waves.
+  uint64_t unsent_bytes = 0;  // As it last answered. See TaskStatuses.
+  int times_late = 0;         // In waves.
 };
 
 class Crew {

@@ -1,6 +1,8 @@
 #include "cluster/coordinator/driver/run_placer.h"
 
 #include <algorithm>
+#include <functional>
+#include <ranges>
 #include <set>
 #include <string_view>
 #include <tuple>
@@ -14,10 +16,7 @@ namespace {
 // More would hold up the event loop.
 constexpr uint32_t kStepsInARound = 5'000;
 constexpr uint32_t kSlotsInAStep = 64;
-
-// One that is well may owe so many more than the others, since its news is on its way. In a large
-// cluster news is also gathered.
-uint64_t StripesBehindMax(int64_t workers) { return workers < 200 ? 2 : 4; }
+constexpr size_t kReadersCompared = 8;
 
 uint64_t BytesInPlace(const JobBlocks& slots, SlotRange range) {
   uint64_t bytes = 0;
@@ -81,21 +80,39 @@ void RunPlacer::ShareOut(uint64_t wave_slots) {
   const int64_t workers = std::max<int64_t>(std::ssize(crew_->Eligible()), 1);
   const int64_t share = thin_ ? part_of(run_bytes_max_) : part_of(slots_->stored_bytes()) / workers;
   int64_t mean = 0;
-  uint64_t slots_owed = 0;
-  for (const Member* worker : crew_->Eligible()) {
-    mean += leads_[worker->id()];
-    slots_owed += table_->SlotsOwed(worker->id());
-  }
+  for (const Member* worker : crew_->Eligible()) mean += leads_[worker->id()];
   mean /= workers;
-  // A worker that makes its runs slowly is thus given only as many as it gets done.
-  if (in_waves_)
-    slots_owed_max_ = (slots_owed / workers) + (StripesBehindMax(workers) * stripe_slots_);
+  if (in_waves_) MeasureQueues();
   for (const JobBlocks::Home& home : slots_->homes()) leads_.try_emplace(home.worker);
   // A link cannot make up for the time that it stood idle, nor should one that has just recovered.
   for (auto& [worker, lead] : leads_) {
     lead = (crew_->IsSeated(WorkerId(worker)) ? std::max(lead - mean, -share) : 0) - share;
   }
   for (const JobBlocks::Home& home : slots_->homes()) leads_[home.worker] += part_of(home.bytes);
+}
+
+void RunPlacer::MeasureQueues() {
+  std::vector<SenderQueues::Report> reports;
+  for (const Member* member : crew_->Eligible()) {
+    const WorkerId worker = member->id();
+    const double unsent = SlotsUnsent(worker);
+    reports.push_back({.worker = worker,
+                       .queued = table_->SlotsOwed(worker) + unsent,
+                       .sent = static_cast<double>(table_->SlotsMade(worker)) - unsent});
+  }
+  queues_.Measure(reports);
+}
+
+// A worker without tasks is not asked, so what it last said may be long past.
+double RunPlacer::SlotsUnsent(WorkerId worker) const {
+  const WorkerState* const state = crew_->Find(worker);
+  if (state == nullptr || state->tasks == ByKind<uint32_t>{}) return 0;
+  return static_cast<double>(state->unsent_bytes) * slots_->size() /
+         static_cast<double>(slots_->bytes() + 1);
+}
+
+double RunPlacer::SlotsQueued(WorkerId worker) const {
+  return table_->SlotsOwed(worker) + SlotsUnsent(worker);
 }
 
 int64_t RunPlacer::Lead(WorkerId worker) const {
@@ -145,7 +162,11 @@ WorkerId RunPlacer::DealOut(uint32_t slot, std::span<const WorkerId> readers, De
                                       in_place_before_.back());
   }
   deal.dealt += slots_->bytes(slot);
-  return readers[turn % readers.size()];
+  const WorkerId reader = readers[turn % readers.size()];
+  if (!IsBehind(reader)) return reader;
+  const auto after = [&](size_t steps) { return readers[(turn + steps) % readers.size()]; };
+  return std::ranges::min(std::views::iota(0UL, kReadersCompared) | std::views::transform(after),
+                          {}, std::bind_front(&SenderQueues::WavesToSend, &queues_));
 }
 
 // Nearly all blocks go to their home, and this spares asking Choose about each. Returns the first
@@ -170,7 +191,8 @@ WorkerId RunPlacer::Choose(uint32_t slot, std::span<const WorkerId> holders, Wor
   const auto counted = static_cast<int64_t>(slots_->bytes(slot));
   const bool fits_home = Lead(home) < counted;
   const WorkerId holder = std::ranges::min(holders, {}, [&](WorkerId worker) {
-    return std::tuple(crew_->Rank(worker), IsBehind(worker), worker != home || !fits_home,
+    const double behind_by = IsBehind(worker) ? queues_.WavesToSend(worker) : 0;
+    return std::tuple(crew_->Rank(worker), behind_by, worker != home || !fits_home,
                       Lead(worker) - (worker == home ? counted : 0), worker != home);
   });
   if (!crew_->IsOutgrown(holder)) return FindSeated(holder, previous);
@@ -264,6 +286,7 @@ void RunPlacer::Give(const Stretch& stretch) {
   if (!in_waves_) crew_->room().Take(worker, RunBytes(range));
   const auto bytes = static_cast<int64_t>(slots_->bytes(range));
   leads_[worker] += bytes;
+  queues_.Give(worker, range.size());
   if (!slots_->in_place(range.begin)) leads_[slots_->home(range.begin)] -= bytes;
   ++steps_in_round_;
 }

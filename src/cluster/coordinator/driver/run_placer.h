@@ -2,6 +2,7 @@
 //
 // A block goes to its home, unless that is ahead of its share of the work and another holder has
 // less. So the holders that stand in for a lost worker pass blocks of their own on to theirs.
+// In waves, a holder whose queue is too long for its speed comes last.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -13,6 +14,7 @@
 #include "cluster/coordinator/driver/crew.h"
 #include "cluster/coordinator/driver/job_blocks.h"
 #include "cluster/coordinator/driver/run_table.h"
+#include "cluster/coordinator/driver/sender_queues.h"
 #include "cluster/coordinator/driver/sizing.h"
 #include "cluster/protocol/ids.h"
 
@@ -52,6 +54,9 @@ class RunPlacer {
   // Whether some of these slots would now be given to a worker that is less late.
   [[nodiscard]] bool HasBetterThan(WorkerId worker, SlotRange range) const;
 
+  // The slots that the worker has yet to make, or that most receivers have yet to pull from it.
+  [[nodiscard]] double SlotsQueued(WorkerId worker) const;
+
   // About what the run of these slots takes on a disk.
   [[nodiscard]] uint64_t RunBytes(SlotRange range) const;
 
@@ -77,8 +82,10 @@ class RunPlacer {
   void PlaceGap(SlotRange gap, bool is_new, std::vector<Stretch>& stretches);
   Stretch AtHome(SlotRange range, bool needs_room);
   void Give(const Stretch& stretch);
+  void MeasureQueues();
+  [[nodiscard]] double SlotsUnsent(WorkerId worker) const;
   [[nodiscard]] bool IsBehind(WorkerId worker) const {
-    return table_->SlotsOwed(worker) > slots_owed_max_;
+    return in_waves_ && queues_.IsBehind(worker);
   }
   [[nodiscard]] int64_t Lead(WorkerId worker) const;
   [[nodiscard]] uint64_t RunBytes(uint32_t slot) const {
@@ -98,7 +105,7 @@ class RunPlacer {
   uint64_t run_bytes_max_;
   bool thin_ = false;
   bool lacks_room_ = false;
-  uint64_t slots_owed_max_ = UINT64_MAX;
+  SenderQueues queues_{stripe_slots_};
   uint32_t steps_in_round_ = 0;
   size_t first_reader_;  // It is any, or each attempt would try the same mounts.
   size_t next_reader_ = first_reader_;

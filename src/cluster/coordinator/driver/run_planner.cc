@@ -14,6 +14,13 @@ namespace {
 // More would hold up the event loop.
 constexpr size_t kStartsInARound = 1000;
 
+// Beside the stripes that a sender is making, it keeps so many for its receivers to pull. Its queue
+// has one more, so that the driver's news may be late.
+constexpr uint32_t kStripesInHand = 2;
+
+// What the list of an open wave takes of every worker's heap, for each of its runs.
+constexpr uint64_t kListedRunBytes = 16;
+
 // Only a block that eshuf 0.1.0 left in very many files can have so long a list of them.
 void RequireFitsHeap(size_t task_bytes, uint64_t first_number, WorkerMemory memory) {
   if (task_bytes <= memory.total_bytes / 16) return;
@@ -36,6 +43,7 @@ RunPlanner::RunPlanner(Fleet fleet, Crew& crew, Attempts& attempts, JobBlocks& s
       sizing_(sizing),
       fixed_bytes_(PartitionBytesFixed(job)),
       waves_(job.waves()),
+      cells_(job.cells()),
       table_(slots.size(), waves_),
       placer_(fleet, crew, slots, supply, table_, job, sizing),
       window_(std::max(waves_.count(), 1U)),
@@ -49,13 +57,15 @@ RunPlanner::RunPlanner(Fleet fleet, Crew& crew, Attempts& attempts, JobBlocks& s
     }
   } else {
     window_.Adopt(0);
-    Open(0);
+    Open(0, /*adopted=*/true);
   }
 }
 
 void RunPlanner::Adopt(const Member& worker, const pb::JobSurvey& survey) {
   const auto keep = [&](SlotRange range, bool done) {
-    if (const uint32_t wave = WaveOf(waves_, range.begin); window_.Adopt(wave)) Open(wave);
+    if (const uint32_t wave = WaveOf(waves_, range.begin); window_.Adopt(wave)) {
+      Open(wave, /*adopted=*/true);
+    }
     Add(range, worker.id(), done);
   };
   // A worker that is asked for a run that it has reports on its blocks again.
@@ -81,21 +91,69 @@ void RunPlanner::Add(SlotRange range, WorkerId worker, bool done) {
   to_dispatch_.push_back(worker);
 }
 
-bool RunPlanner::Turn(std::vector<uint8_t> needed) {
+bool RunPlanner::Turn(std::vector<uint8_t> needed, PlacesLacking places_lacking) {
+  places_lacking_ = std::move(places_lacking);
+  details_.clear();
   if (lacks_room()) return false;  // It would seem to have room once the wave had closed.
-  // A driver that has taken over lacks the reports on earlier waves.
-  for (uint32_t wave = 0; !witnessed() && wave < needed.size(); ++wave) {
-    if (!was_ready_[wave]) needed[wave] = 1;
+  for (const uint32_t wave : window_.open())
+    was_ready_[wave] = was_ready_[wave] || table_.IsReady(wave);
+  // A mixture's job needs a report on each block, even if no task needs its records any more.
+  const auto lacks_reports = [this](uint32_t wave) { return !witnessed() && !was_ready_[wave]; };
+  for (uint32_t wave = 0; wave < needed.size(); ++wave) needed[wave] |= lacks_reports(wave) ? 1 : 0;
+  std::vector<uint8_t> stays = needed;
+  for (const uint32_t wave : WavesSpent()) stays[wave] = lacks_reports(wave) ? 1 : 0;
+  const std::vector<uint32_t> closed = window_.Close(stays, awaited_);
+  for (const uint32_t wave : closed) Close(wave);
+  for (const uint32_t wave : window_.Open(needed, WavesToOpen(), awaited_)) {
+    Open(wave, /*adopted=*/false);
   }
-  const WaveWindow::Change change = window_.Turn(needed, sizing_.waves_open, awaited_);
-  for (const uint32_t wave : change.closed) Close(wave);
-  for (const uint32_t wave : change.opened) Open(wave);
-  return !change.closed.empty();
+  return !closed.empty();
 }
 
-void RunPlanner::Open(uint32_t wave) {
+// The open waves whose runs lack the places of all tasks that still lack the wave.
+std::vector<uint32_t> RunPlanner::WavesSpent() const {
+  std::set<uint64_t> missed;
+  for (const Attempt* attempt : attempts_->Orders()) {
+    missed.insert(attempt->status.lists_missed().begin(), attempt->status.lists_missed().end());
+  }
+  std::vector<uint32_t> spent;
+  for (const auto [wave, version] : attempts_->bulletin().versions()) {
+    const auto pulls_it = [&](const Attempt* attempt) {
+      const pb::TaskStatus& status = attempt->status;
+      return std::cmp_less(wave, status.lacks_wave_size()) &&
+             status.lacks_wave(static_cast<int>(wave)) && crew_->Reachable(attempt->worker) &&
+             std::ranges::count(status.lists_missed(), version) == 0;
+    };
+    if (missed.contains(version) && std::ranges::none_of(attempts_->Orders(), pulls_it)) {
+      spent.push_back(wave);
+    }
+  }
+  return spent;
+}
+
+// As many as fill the senders' queues. A very long queue counts only in part, or a few slow senders
+// would leave the others without work.
+size_t RunPlanner::WavesToOpen() const {
+  const double waves_wanted = sizing_.partition_tasks_at_once + kStripesInHand + 1;
+  double queued = table_.slots_in_gaps();
+  for (const auto& [worker, incarnation] : incarnations_) {
+    queued +=
+        std::min(placer_.SlotsQueued(WorkerId(worker)), 2 * waves_wanted * waves_.stripe_slots());
+  }
+  const double wave_slots = 1.0 * slots_->size() / waves_.count();
+  const auto lacking =
+      static_cast<size_t>(std::max(waves_wanted - (queued / wave_slots) + 0.5, 0.0));
+  const size_t open_max = std::max<size_t>(
+      sizing_.waves_open, sizing_.memory.HeapBytes() / 16 /
+                              (kListedRunBytes * std::max<size_t>(incarnations_.size(), 1)));
+  const size_t open = window_.open().size();
+  return open == 0 ? std::max<size_t>(lacking, 1)
+                   : std::min(lacking, open_max - std::min(open, open_max));
+}
+
+void RunPlanner::Open(uint32_t wave, bool adopted) {
   table_.Open(wave);
-  attempts_->bulletin().SetOpen(window_.open());
+  attempts_->bulletin().Open(wave, adopted);
   new_waves_.insert(wave);
   gaps_to_fill_ = true;
 }
@@ -112,13 +170,14 @@ void RunPlanner::Close(uint32_t wave) {
     supply_->Forget(run.slots);
     to_dispatch_.push_back(run.worker);
   }
-  attempts_->bulletin().SetOpen(window_.open());
+  attempts_->bulletin().Close(wave);
 }
 
 void RunPlanner::Dispatch() {
   if (std::exchange(gaps_to_fill_, false)) FillGaps();
   for (const uint32_t wave : window_.open()) {
-    if (table_.IsReady(wave) && !table_.ListHolds(wave)) Publish(wave);
+    const bool is_due = waves_.count() > 0 ? !placer_.has_paused() : table_.IsReady(wave);
+    if (is_due && !table_.ListHolds(wave)) Publish(wave);
   }
   for (size_t starts = 0; !to_dispatch_.empty() && starts < kStartsInARound;) {
     starts += StartTask(to_dispatch_.front()) ? 1 : 0;
@@ -152,9 +211,32 @@ void RunPlanner::FillGaps() {
   gaps_to_fill_ = placer_.has_paused() || (outlook_ && outlook_->is_looking());
 }
 
-// One more than fit, so that the next is ready when memory is.
+// A run for most places is made for all, which is quicker. So is one for none: it is made for the
+// reports on its blocks, or before the job's turn.
+const std::string& RunPlanner::DetailsOf(uint32_t wave) {
+  const auto [entry, is_new] = details_.try_emplace(wave);
+  if (!is_new || !places_lacking_) return entry->second;
+  pb::RunTask details;
+  uint32_t places = 0;
+  for (const CellRange range : places_lacking_(wave)) {
+    SetRange(*details.add_wanted(), range);
+    places += range.size();
+  }
+  if (places > cells_ / 4 * 3) details.clear_wanted();
+  if (places > 0) {
+    const uint64_t stripes = sizing_.partition_tasks_at_once + kStripesInHand;
+    details.set_unsent_bytes_max(
+        ShareStart(slots_->bytes(), stripes * waves_.stripe_slots(), slots_->size()) + 1);
+  }
+  return entry->second = details.SerializeAsString();
+}
+
+// One more than fit, so that the next is ready when memory is. In waves a worker has its whole
+// queue, and so need not wait for the driver.
 bool RunPlanner::StartTask(WorkerId worker) {
-  if ((*crew_)[worker].tasks[pb::TaskId::PARTITION] > sizing_.partition_tasks_at_once) return false;
+  const uint32_t more = waves_.count() > 0 ? kStripesInHand : 0;
+  if ((*crew_)[worker].tasks[pb::TaskId::PARTITION] > sizing_.partition_tasks_at_once + more)
+    return false;
   const std::optional<SlotRange> range = table_.TakeNext(worker);
   if (!range) return false;
   std::string task = slots_->Describe(fleet_.roster, *range, worker);
@@ -163,6 +245,8 @@ bool RunPlanner::StartTask(WorkerId worker) {
     details.set_run_bytes_to_follow(table_.BytesQueued(worker));
     details.set_awaited(attempts_->Count(pb::TaskId::ORDER) > 0);
     details.AppendToString(&task);
+  } else {
+    task += DetailsOf(WaveOf(waves_, range->begin));
   }
   RequireFitsHeap(task.size(), slots_->first_number(range->begin), sizing_.memory);
   attempts_->Start(PartitionOn(worker, *range), std::move(task));
@@ -171,7 +255,6 @@ bool RunPlanner::StartTask(WorkerId worker) {
 
 void RunPlanner::Publish(uint32_t wave) {
   table_.NoteListed(wave);
-  was_ready_[wave] = true;
   Bulletin& bulletin = attempts_->bulletin();
   std::vector<ListedRun> runs;
   for (const PlannedRun& run : table_.RunsOf(wave)) {
@@ -238,7 +321,13 @@ void RunPlanner::Review() {
   const size_t stranded = lost.size();
   for (const Attempt* attempt : attempts_->Orders()) {
     for (const pb::MissingRun& missing : attempt->status.runs_missing()) {
-      if (IsAsListed(missing)) lost.insert(SlotsOf(missing));
+      if (!IsAsListed(missing)) continue;
+      // In waves a run is also missing until its task has begun. A worker that has it does nothing.
+      if (waves_.count() == 0) {
+        lost.insert(SlotsOf(missing));
+      } else if (const std::optional<WorkerId> worker = table_.Redo(SlotsOf(missing))) {
+        to_dispatch_.push_back(*worker);
+      }
     }
   }
   for (const SlotRange range : lost) Drop(range);
@@ -253,8 +342,6 @@ void RunPlanner::Review() {
 void RunPlanner::Drop(SlotRange range) {
   const WorkerId worker = table_.Drop(range);
   placer_.TakeBack(range, worker);
-  // Pullers go on with other waves. If there are none, they go on with the rest of this one.
-  if (waves_.count() > 0) attempts_->bulletin().Withdraw(WaveOf(waves_, range.begin));
   // A run that fares no better on a second holder may follow a list that healing has outdated.
   if (table_.Moves(range.begin) > 1) supply_->Recheck(range);
   attempts_->Cancel(PartitionOn(worker, range));

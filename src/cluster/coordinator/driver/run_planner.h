@@ -1,13 +1,19 @@
 // Sees to it that every slot of the open waves is in exactly one run, made on a worker that can
 // serve it. BlockSupply says who can read a block, RunPlacer chooses among those, CutRuns cuts, and
 // RunTable keeps the books.
+//
+// In waves a run is listed as soon as it is placed, and a wave opens whenever the senders' queues
+// run short. So no wave waits for another. See docs/internals/exchange.md.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <deque>
+#include <functional>
+#include <map>
 #include <optional>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "cluster/coordinator/driver/attempts.h"
@@ -38,8 +44,11 @@ class RunPlanner {
 
   void Ended(const Attempt& attempt);
 
+  // The places that lack any slot of a wave, ascending.
+  using PlacesLacking = std::function<std::vector<CellRange>(uint32_t wave)>;
+
   // Closes and opens waves, given a flag for each that order tasks need. True if any has closed.
-  bool Turn(std::vector<uint8_t> needed);
+  bool Turn(std::vector<uint8_t> needed, PlacesLacking places_lacking);
 
   // Gives up runs whose workers are gone, late or restarted, or that a puller found missing.
   void Review();
@@ -54,11 +63,14 @@ class RunPlanner {
   [[nodiscard]] bool lacks_room() const { return placer_.lacks_room(); }
 
  private:
-  void Open(uint32_t wave);
+  [[nodiscard]] std::vector<uint32_t> WavesSpent() const;
+  [[nodiscard]] size_t WavesToOpen() const;
+  void Open(uint32_t wave, bool adopted);
   void Close(uint32_t wave);
   void FillGaps();
   void Add(SlotRange range, WorkerId worker, bool done);
   bool StartTask(WorkerId worker);
+  const std::string& DetailsOf(uint32_t wave);
   void Publish(uint32_t wave);
   [[nodiscard]] bool ShouldMove(const PlannedRun& run) const;
   std::set<SlotRange> FindStranded();
@@ -74,6 +86,7 @@ class RunPlanner {
   Sizing sizing_;
   uint64_t fixed_bytes_;  // Of a partition task's memory.
   pb::Waves waves_;
+  uint32_t cells_;
   RunTable table_;
   RunPlacer placer_;
   WaveWindow window_;
@@ -81,6 +94,8 @@ class RunPlanner {
   std::optional<BlockOutlook> outlook_;  // Unless the job is one wave.
   std::set<uint32_t> new_waves_;  // None of their slots has been given out since they opened.
   std::vector<bool> was_ready_;   // By wave. Its blocks have then been reported on.
+  PlacesLacking places_lacking_;
+  std::map<uint32_t, std::string> details_;  // Of each wave's tasks, as of the last turn.
 
   // Of the workers that have been given runs, since a restart loses those.
   boost::unordered_flat_map<uint64_t, uint64_t> incarnations_;

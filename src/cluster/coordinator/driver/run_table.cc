@@ -45,6 +45,7 @@ bool RunTable::Add(const PlannedRun& run) {
   runs_[range.begin] = run;
   slots_placed_ += range.size();
   WaveWith(range).slots_placed += range.size();
+  WaveWith(range).list_holds = false;
   Queue& queue = queues_[run.worker];
   queue.slots_owed += range.size();
   if (run.done) {
@@ -75,10 +76,29 @@ uint32_t RunTable::SlotsOwed(WorkerId worker) const {
   return queue != queues_.end() ? queue->second.slots_owed : 0;
 }
 
+uint64_t RunTable::SlotsMade(WorkerId worker) const {
+  const auto queue = queues_.find(worker);
+  return queue != queues_.end() ? queue->second.slots_made : 0;
+}
+
+std::optional<WorkerId> RunTable::Redo(SlotRange range) {
+  PlannedRun& run = runs_.at(range.begin);
+  if (!std::exchange(run.done, false)) return std::nullopt;
+  WaveWith(range).slots_missing += range.size();
+  slots_done_ -= range.size();
+  Queue& queue = queues_.at(run.worker);
+  queue.runs.insert(queue.runs.begin(), range);
+  queue.bytes += run.bytes;
+  queue.slots_owed += range.size();
+  return run.worker;
+}
+
 void RunTable::Finish(SlotRange range) {
   PlannedRun& run = runs_.at(range.begin);
   run.done = true;
-  queues_.at(run.worker).slots_owed -= range.size();
+  Queue& queue = queues_.at(run.worker);
+  queue.slots_owed -= range.size();
+  queue.slots_made += range.size();
   WaveWith(range).slots_missing -= range.size();
   slots_done_ += range.size();
 }

@@ -45,7 +45,13 @@ class RunTable {
   // Of its runs that are not done, begun or not.
   [[nodiscard]] uint32_t SlotsOwed(WorkerId worker) const;
 
+  // Of all the runs that it has ever finished.
+  [[nodiscard]] uint64_t SlotsMade(WorkerId worker) const;
+
   void Finish(SlotRange range);
+
+  // Puts a run that is done back in its worker's queue, and returns that worker.
+  std::optional<WorkerId> Redo(SlotRange range);
 
   // Its slots are then in no run. Returns its worker.
   WorkerId Drop(SlotRange range);
@@ -58,7 +64,8 @@ class RunTable {
   [[nodiscard]] std::vector<SlotRange> Gaps(uint32_t wave) const;
 
   [[nodiscard]] bool IsReady(uint32_t wave) const { return waves_[wave].slots_missing == 0; }
-  [[nodiscard]] bool has_gaps() const { return slots_placed_ < slots_open_; }
+  [[nodiscard]] uint32_t slots_in_gaps() const { return slots_open_ - slots_placed_; }
+  [[nodiscard]] bool has_gaps() const { return slots_in_gaps() > 0; }
   [[nodiscard]] uint32_t slots_done() const { return slots_done_; }
   [[nodiscard]] bool complete() const { return slots_done_ == slots_open_; }
 
@@ -69,7 +76,7 @@ class RunTable {
   // cannot use a run that it has a part of.
   [[nodiscard]] bool IsBorder(uint32_t slot) const { return slots_[slot].is_border; }
 
-  // Order tasks are given a list of a ready wave's runs. It holds until one of those goes.
+  // Order tasks are given a list of a wave's runs. It holds until a run comes or goes.
   void NoteListed(uint32_t wave) { waves_[wave].list_holds = ever_listed_ = true; }
   [[nodiscard]] bool ListHolds(uint32_t wave) const { return waves_[wave].list_holds; }
   [[nodiscard]] bool ever_listed() const { return ever_listed_; }
@@ -93,6 +100,7 @@ class RunTable {
     std::vector<SlotRange> runs;
     uint64_t bytes = 0;
     uint32_t slots_owed = 0;
+    uint64_t slots_made = 0;
   };
 
   Wave& WaveWith(SlotRange range);

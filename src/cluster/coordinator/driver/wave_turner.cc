@@ -1,6 +1,7 @@
 #include "cluster/coordinator/driver/wave_turner.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 #include <vector>
 
@@ -29,23 +30,23 @@ WaveTurner::WaveTurner(Fleet fleet, const pb::ExchangeJob& job, Attempts& attemp
 }
 
 Duration WaveTurner::Turn() {
-  if (!has_turn() || news_followed_ == attempts_->wave_news()) return Duration::max();
+  if (!has_turn()) return Duration::max();
   const Instant now = fleet_.host.Now();
   const Instant due = turned_ + (kPauseForEachTask * attempts_->Count(pb::TaskId::ORDER));
   if (now < due) return due - now;
   turned_ = now;
-  news_followed_ = attempts_->wave_news();
   std::vector<uint8_t> needed = segments_->WavesNeeded();
   // The next job begins while this one stores its last parts. What it may have to repeat is little.
   if (std::ranges::count(needed, 1) == 0 && segments_->all_given()) place_.unlink();
-  if (runs_->Turn(std::move(needed))) moved_ = now;
+  if (runs_->Turn(std::move(needed), std::bind_front(&SegmentPlanner::PlacesLacking, segments_))) {
+    moved_ = now;
+  }
   return Duration::max();
 }
 
 void WaveTurner::Review(Duration slack) {
   const Instant now = fleet_.host.Now();
   WaveLine& line = fleet_.scheduler.wave_line();
-  news_followed_.reset();  // Other tasks may be worth waiting for now.
   if (!since_) {
     if (!place_.is_linked() && runs_->complete()) line.Join(place_);
     if (line.IsFirst(place_)) since_ = moved_ = now;

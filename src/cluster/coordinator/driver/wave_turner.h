@@ -17,7 +17,7 @@ class WaveTurner {
   WaveTurner(Fleet fleet, const pb::ExchangeJob& job, Attempts& attempts, RunPlanner& runs,
              SegmentPlanner& segments);
 
-  // Follows the news of what the order tasks lack. Returns how soon it is to be called again.
+  // Follows the news of order tasks and senders. Returns how soon it is to be called again.
   Duration Turn();
 
   // Call regularly, with how much longer than usual its runs may take.
@@ -37,7 +37,6 @@ class WaveTurner {
   std::optional<Instant> since_;  // It has had its turn.
   Instant turned_;
   Instant moved_;  // When a wave last closed.
-  std::optional<uint64_t> news_followed_;
 };
 
 }  // namespace eshuf

@@ -7,6 +7,13 @@
 #include "runtime/base/stride.h"
 
 namespace eshuf {
+namespace {
+
+bool IsDue(uint32_t wave, std::span<const uint8_t> needed, std::span<const uint8_t> awaited) {
+  return needed[wave] != 0 && (awaited.empty() || awaited[wave] == 0);
+}
+
+}  // namespace
 
 WaveWindow::WaveWindow(uint32_t count) : count_(count), circle_(count) {
   std::iota(circle_.begin(), circle_.end(), 0);
@@ -32,26 +39,29 @@ void WaveWindow::Remix() {
   next_ = 0;
 }
 
-WaveWindow::Change WaveWindow::Turn(std::span<const uint8_t> needed, size_t open_max,
-                                    std::span<const uint8_t> awaited) {
+std::vector<uint32_t> WaveWindow::Close(std::span<const uint8_t> needed,
+                                        std::span<const uint8_t> awaited) {
+  std::vector<uint32_t> closed;
+  std::erase_if(open_, [&](uint32_t wave) {
+    if (!IsDue(wave, needed, awaited)) closed.push_back(wave);
+    return !IsDue(wave, needed, awaited);
+  });
+  return closed;
+}
+
+std::vector<uint32_t> WaveWindow::Open(std::span<const uint8_t> needed, size_t most,
+                                       std::span<const uint8_t> awaited) {
   const size_t needed_before = std::exchange(needed_, std::ranges::count(needed, 1));
   if (needed_ > needed_before) Remix();
-  const auto is_due = [&](uint32_t wave) {
-    return needed[wave] != 0 && (awaited.empty() || awaited[wave] == 0);
-  };
-  Change change;
-  std::erase_if(open_, [&](uint32_t wave) {
-    if (!is_due(wave)) change.closed.push_back(wave);
-    return !is_due(wave);
-  });
-  for (uint32_t step = 0, first = next_; step < count_ && open_.size() < open_max; ++step) {
+  std::vector<uint32_t> opened;
+  for (uint32_t step = 0, first = next_; step < count_ && opened.size() < most; ++step) {
     const uint32_t wave = circle_[(first + step) % count_];
-    if (!is_due(wave) || IsOpen(wave)) continue;
+    if (!IsDue(wave, needed, awaited) || IsOpen(wave)) continue;
     open_.push_back(wave);
-    change.opened.push_back(wave);
+    opened.push_back(wave);
     next_ = (first + step + 1) % count_;
   }
-  return change;
+  return opened;
 }
 
 }  // namespace eshuf

@@ -17,20 +17,17 @@ namespace eshuf {
 
 class WaveWindow {
  public:
-  struct Change {
-    std::vector<uint32_t> closed;
-    std::vector<uint32_t> opened;
-  };
-
   explicit WaveWindow(uint32_t count);
 
   // Opens a wave of which an earlier driver has left a run. False if it is open already.
   bool Adopt(uint32_t wave);
 
   // `needed` has a flag for each wave. So has `awaited`, if some lack a block. Those make room for
-  // the others meanwhile.
-  Change Turn(std::span<const uint8_t> needed, size_t open_max,
-              std::span<const uint8_t> awaited = {});
+  // the others meanwhile. Each call returns the waves that it has closed or opened.
+  std::vector<uint32_t> Close(std::span<const uint8_t> needed,
+                              std::span<const uint8_t> awaited = {});
+  std::vector<uint32_t> Open(std::span<const uint8_t> needed, size_t most,
+                             std::span<const uint8_t> awaited = {});
 
   [[nodiscard]] const std::vector<uint32_t>& open() const { return open_; }  // The oldest first.
   [[nodiscard]] bool IsOpen(uint32_t wave) const;

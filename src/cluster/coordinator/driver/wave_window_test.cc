@@ -13,11 +13,21 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using Flags = std::vector<uint8_t>;
 
+struct Change {
+  std::vector<uint32_t> closed;
+  std::vector<uint32_t> opened;
+};
+
+Change Turn(WaveWindow& window, const Flags& needed, size_t open_max, const Flags& awaited = {}) {
+  return {.closed = window.Close(needed, awaited),
+          .opened = window.Open(needed, open_max - window.open().size(), awaited)};
+}
+
 TEST(WaveWindow, OpensAsManyAsHaveClosed) {
   WaveWindow window(5);
-  EXPECT_THAT(window.Turn(Flags{1, 1, 1, 1, 1}, 2).opened, ElementsAre(0, 1));
-  EXPECT_THAT(window.Turn(Flags{1, 1, 1, 1, 1}, 2).opened, IsEmpty());
-  const WaveWindow::Change change = window.Turn(Flags{1, 0, 0, 1, 1}, 2);
+  EXPECT_THAT(Turn(window, Flags{1, 1, 1, 1, 1}, 2).opened, ElementsAre(0, 1));
+  EXPECT_THAT(Turn(window, Flags{1, 1, 1, 1, 1}, 2).opened, IsEmpty());
+  const Change change = Turn(window, Flags{1, 0, 0, 1, 1}, 2);
   EXPECT_THAT(change.closed, ElementsAre(1));
   EXPECT_THAT(change.opened, ElementsAre(3));
   EXPECT_THAT(window.open(), ElementsAre(0, 3));
@@ -25,10 +35,10 @@ TEST(WaveWindow, OpensAsManyAsHaveClosed) {
 
 TEST(WaveWindow, AWaveThatIsNeededAgainWaitsForTheNextLap) {
   WaveWindow window(4);
-  window.Turn(Flags{0, 0, 1, 1}, 1);
-  EXPECT_THAT(window.Turn(Flags{1, 1, 0, 1}, 1).opened, ElementsAre(3));
-  EXPECT_THAT(window.Turn(Flags{1, 1, 0, 0}, 2).opened, testing::UnorderedElementsAre(0, 1));
-  window.Turn(Flags{0, 0, 0, 0}, 1);
+  Turn(window, Flags{0, 0, 1, 1}, 1);
+  EXPECT_THAT(Turn(window, Flags{1, 1, 0, 1}, 1).opened, ElementsAre(3));
+  EXPECT_THAT(Turn(window, Flags{1, 1, 0, 0}, 2).opened, testing::UnorderedElementsAre(0, 1));
+  Turn(window, Flags{0, 0, 0, 0}, 1);
   EXPECT_THAT(window.open(), IsEmpty());
 }
 
@@ -36,7 +46,7 @@ TEST(WaveWindow, AWaveThatIsNeededAgainWaitsForTheNextLap) {
 std::vector<uint32_t> Walk(WaveWindow& window, uint32_t count, uint32_t steps) {
   std::vector<uint32_t> walked;
   for (Flags needed(count, 1); walked.size() < steps; needed[walked.back()] = 0) {
-    window.Turn(needed, 1);
+    Turn(window, needed, 1);
     walked.push_back(window.open().at(0));
   }
   return walked;
@@ -60,11 +70,11 @@ TEST(WaveWindow, AfterEachLossThePassedWavesAreMixedEvenlyWithTheRest) {
 
 TEST(WaveWindow, WavesThatAwaitABlockMakeRoomAndComeLater) {
   WaveWindow window(4);
-  window.Turn(Flags{1, 1, 1, 1}, 2);
-  const WaveWindow::Change change = window.Turn(Flags{1, 1, 1, 1}, 2, Flags{1, 0, 1, 0});
+  Turn(window, Flags{1, 1, 1, 1}, 2);
+  const Change change = Turn(window, Flags{1, 1, 1, 1}, 2, Flags{1, 0, 1, 0});
   EXPECT_THAT(change.closed, ElementsAre(0));
   EXPECT_THAT(change.opened, ElementsAre(3));
-  EXPECT_THAT(window.Turn(Flags{1, 0, 1, 0}, 2).opened, ElementsAre(0, 2));
+  EXPECT_THAT(Turn(window, Flags{1, 0, 1, 0}, 2).opened, ElementsAre(0, 2));
 }
 
 TEST(WaveWindow, ANewDriverGoesOnAfterTheWavesThatItFinds) {
@@ -72,7 +82,7 @@ TEST(WaveWindow, ANewDriverGoesOnAfterTheWavesThatItFinds) {
   EXPECT_TRUE(window.Adopt(4));
   EXPECT_TRUE(window.Adopt(3));
   EXPECT_FALSE(window.Adopt(4));
-  window.Turn(Flags(6, 1), 4);
+  Turn(window, Flags(6, 1), 4);
   EXPECT_THAT(window.open(), ElementsAre(3, 4, 5, 0));
 }
 

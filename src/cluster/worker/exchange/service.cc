@@ -11,6 +11,7 @@
 #include "cluster/protocol/timing.h"
 #include "cluster/protocol/waves.h"
 #include "cluster/worker/exchange/partition/in_place_block.h"
+#include "cluster/worker/exchange/pull_answer.h"
 #include "cluster/worker/exchange/running_task.h"
 #include "cluster/worker/exchange/stored_segments.h"
 #include "cluster/worker/exchange/task_context.h"
@@ -41,6 +42,9 @@ bool AreSound(const pb::ExchangeJob& job) {
 using Tasks = std::map<TaskKey, RunningTask>;
 
 struct Job : std::enable_shared_from_this<Job> {
+  Job(const pb::ExchangeJob& job, WorkerContext& worker, RunRoom& run_room)
+      : state{.job = job, .plan = PlanOf(job), .runs = Outbox(worker, run_room, job.cells())} {}
+
   JobState state;
   int idle_sweeps = 0;
   Tasks tasks;
@@ -117,7 +121,7 @@ class ExchangeService {
         jobs_.contains(asked) && jobs_.at(asked)->state.job.cells() == request.cells();
     if (const Job* job = same ? Find(asked) : nullptr) {
       *survey.mutable_waves() = job->state.job.waves();
-      for (const auto& [slots, run] : job->state.runs) SetRange(*survey.add_runs(), slots);
+      for (const SlotRange slots : job->state.runs.slots()) SetRange(*survey.add_runs(), slots);
       for (const auto& [key, task] : job->tasks) {
         if (task.over()) continue;
         pb::TaskId& id = *survey.add_running();
@@ -131,13 +135,19 @@ class ExchangeService {
 
   Task<> Pull(const pb::Pull& request, Caller caller) {
     caller.Require(pb::Claims::CLUSTER, 0);
-    const Job* const asked = Find(JobId(request.job()));
-    caller.channel.set_patience(kFrameHoldPatience + (asked != nullptr ? asked->state.slack : 0s));
-    Result<> sent = co_await Try(SendPieces(request, caller.channel));
-    if (Job* job = Find(JobId(request.job())); job != nullptr && sent.Is(ErrorKind::kCorrupt)) {
-      for (const pb::SlotRange& slots : request.runs()) job->state.runs.erase(SlotsOf(slots));
+    const JobId id(request.job());
+    // The puller may have heard of the job first.
+    const Instant end = worker_->host.Now() + kLateMargin;
+    while (request.wave_opened() > 0 && !jobs_.contains(id) && worker_->host.Now() < end) {
+      co_await WaitAtMost(worker_->host, job_added_, end - worker_->host.Now());
     }
-    sent.ThrowIfFailed();
+    Job* const found = Find(id);
+    if (found == nullptr) throw Error(ErrorKind::kNotFound, "the run is not here");
+    const std::shared_ptr<Job> job = found->shared_from_this();
+    const auto is_making = [&job](SlotRange slots) {
+      return job->tasks.contains({pb::TaskId::PARTITION, AsTaskRange(slots)});
+    };
+    co_await AnswerPull(*worker_, job->state, request, is_making, caller.channel);
   }
 
   Task<pb::Empty> Touch(const pb::TouchFiles& request) {
@@ -208,21 +218,24 @@ class ExchangeService {
   }
 
   void DropRuns(JobState& state, const auto& unwanted) {
-    for (auto next = state.runs.begin(); next != state.runs.end();) {
-      const auto run = next++;
-      if (!unwanted(run->first)) continue;
-      if (worker_->counters.disk_space.in_memory)
-        run_room_.TakeBack(state.run_files, std::move(run->second));
-      state.appearances.erase(run->first);
-      state.runs.erase(run);
+    const std::vector<SlotRange> runs(state.runs.slots().begin(), state.runs.slots().end());
+    for (const SlotRange slots : runs) {
+      if (unwanted(slots)) state.runs.Drop(slots);
     }
     worker_->counters.recycled_bytes = spares_.bytes();
   }
 
-  void FollowWaves(JobState& state, const pb::FollowTasks& request) {
+  // What belongs to an earlier opening of a wave was made for other places.
+  void FollowWaves(Job& job, const pb::FollowTasks& request) {
+    JobState& state = job.state;
+    const uint64_t known = state.sources.serial();
     if (!state.sources.Follow(request, state.job)) return;
-    DropRuns(state, [&](SlotRange slots) {
-      return !state.sources.IsOpen(WaveOf(state.job.waves(), slots.begin));
+    const auto is_past = [&](uint32_t slot) {
+      return state.sources.Opened(WaveOf(state.job.waves(), slot)).value_or(UINT64_MAX) > known;
+    };
+    DropRuns(state, [&](SlotRange slots) { return is_past(slots.begin); });
+    GiveUp(job, [&](const auto& task) {
+      return task.first.first == pb::TaskId::PARTITION && is_past(task.first.second.begin);
     });
     state.news.NotifyAll();
   }
@@ -259,10 +272,8 @@ class ExchangeService {
       Release(id);
     }
     if (!jobs_.contains(id)) {
-      ExchangePlan plan = PlanOf(asked);
-      JobState& state = (jobs_[id] = std::make_shared<Job>())->state;
-      state.job = asked;
-      state.plan = std::move(plan);
+      jobs_.emplace(id, std::make_shared<Job>(asked, *worker_, run_room_));
+      job_added_.NotifyAll();
     }
     return *jobs_.at(id);
   }
@@ -270,15 +281,14 @@ class ExchangeService {
   void TakeUp(const pb::FollowTasks& request, std::span<const TaskKey> keys) {
     Job& job = FindOrAdd(request.job());
     job.state.job.set_attempt(request.job().attempt());
-    FollowWaves(job.state, request);
+    FollowWaves(job, request);
     job.state.slack = 1ms * request.slack_ms();
     // A paused worker reads old questions on waking, before its next sweep. They revive nothing.
     GiveUp(job, [now = worker_->host.Now(), slack = job.state.slack](const auto& task) {
       return now - task.second.asked > slack + kTaskIdleMax;
     });
     for (const pb::RunTask& task : request.started()) {
-      TaskContext context{
-          .worker = *worker_, .memory = memory_, .run_room = run_room_, .state = job.state};
+      TaskContext context{.worker = *worker_, .memory = memory_, .state = job.state};
       job.tasks.try_emplace(KeyOf(task.id()), std::move(context), task);
     }
     for (const pb::NarrowedTask& narrowed : request.narrowed()) {
@@ -295,6 +305,7 @@ class ExchangeService {
     Job* const job = Find(id);
     pb::TaskStatuses reply;
     reply.set_has_lists(job != nullptr && job->state.sources.has_all());
+    reply.set_unsent_bytes(job != nullptr ? job->state.runs.unsent_bytes() : 0);
     for (const TaskKey& key : keys) *reply.add_statuses() = Collect(job, key);
     return reply;
   }
@@ -316,44 +327,12 @@ class ExchangeService {
     return status;
   }
 
-  PieceReader PiecesFor(const pb::Pull& request) {
-    const Job* const job = Find(JobId(request.job()));
-    if (job == nullptr) throw Error(ErrorKind::kNotFound, "the run is not here");
-    const ExchangePlan& plan = job->state.plan;
-    if (request.end() > plan.cells || !plan.wanted.Wants(CellsOf(request))) {
-      throw Error(ErrorKind::kInvalid, "the run does not have these cells");
-    }
-    PieceReader pieces(plan, CellsOf(request));
-    for (const pb::SlotRange& slots : request.runs()) {
-      const auto run = job->state.runs.find(SlotsOf(slots));
-      if (run == job->state.runs.end()) throw Error(ErrorKind::kNotFound, "the run is not here");
-      pieces.Add(run->second);
-    }
-    return pieces;
-  }
-
-  Task<> SendPieces(const pb::Pull& request, Channel& channel) {
-    PieceReader pieces = PiecesFor(request);
-    pb::PullReply reply;
-    co_await MoveBytes(worker_->host, 0, [&] { reply.set_bytes(pieces.Locate()); });
-    const uint64_t bytes = reply.bytes();
-    uint64_t sent = 0;
-    do {
-      const MemoryPool::Grant grant = co_await worker_->transfers.Take(
-          std::min(worker_->memory.SendFrameBytes(), bytes - sent));
-      const auto fill = [&](std::span<char> frame) { pieces.Read(frame); };
-      const Channel::Sent step = co_await channel.SendFrames(grant.bytes(), bytes - sent,
-                                                             sent == 0 ? &reply : nullptr, fill);
-      worker_->counters.bytes_sent += step.wire_bytes;
-      sent += step.bytes;
-    } while (sent < bytes);
-  }
-
   WorkerContext* worker_;
   FairMemory memory_;
   SpareFiles spares_;
   RunRoom run_room_;
   std::map<JobId, std::shared_ptr<Job>> jobs_;
+  Signal job_added_;
   Semaphore touching_{2};  // Files that hang must leave threads for the rest.
   TaskGroup leaving_;
 };

@@ -74,7 +74,12 @@ void SourceList::FindListed() {
   }
 }
 
-bool SourceList::IsOpen(uint32_t wave) const { return std::ranges::count(waves_.open(), wave) > 0; }
+std::optional<uint64_t> SourceList::Opened(uint32_t wave) const {
+  const auto index =
+      static_cast<int>(std::ranges::find(waves_.open(), wave) - waves_.open().begin());
+  if (index == waves_.open_size()) return std::nullopt;
+  return index < waves_.opened_size() ? waves_.opened(index) : 0;
+}
 
 uint64_t SourceList::VersionOf(uint32_t wave) const {
   return std::ranges::count(listed_, wave) > 0 ? lists_.at(wave).version : 0;
@@ -86,8 +91,15 @@ std::vector<Lot> SourceList::LotsOf(uint32_t wave) const {
   return lots;
 }
 
+std::optional<Lot> SourceList::LotOf(uint32_t wave, uint32_t source_number) const {
+  const auto shares = std::span(lists_.at(wave).shares).subspan(1);
+  const auto share = std::ranges::lower_bound(shares, source_number, {}, &Share::source);
+  if (share == shares.end() || share->source != source_number) return std::nullopt;
+  return Lot{.wave = wave, .index = static_cast<uint32_t>(share - shares.begin())};
+}
+
 pb::Peer SourceList::peer(Lot lot) const {
-  const uint32_t source = SourceOf(lot);
+  const uint32_t source = NumberOf(lot);
   const uint32_t begin = sources_[source].address_end;
   pb::Peer peer;
   peer.set_id(id(lot));

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -31,7 +32,11 @@ class SourceList {
   // Rises whenever something was new.
   [[nodiscard]] uint64_t changes() const { return changes_; }
 
-  [[nodiscard]] bool IsOpen(uint32_t wave) const;
+  // See OpenWaves.opened. There is no value unless the wave is open.
+  [[nodiscard]] std::optional<uint64_t> Opened(uint32_t wave) const;
+
+  // Of the latest news of the waves.
+  [[nodiscard]] uint64_t serial() const { return waves_.serial(); }
 
   // The ready waves whose lists have come, the oldest first.
   [[nodiscard]] const std::vector<uint32_t>& listed() const { return listed_; }
@@ -42,7 +47,11 @@ class SourceList {
 
   // These are for listed waves.
   [[nodiscard]] std::vector<Lot> LotsOf(uint32_t wave) const;
-  [[nodiscard]] WorkerId id(Lot lot) const { return sources_[SourceOf(lot) + 1].id; }
+  [[nodiscard]] std::optional<Lot> LotOf(uint32_t wave, uint32_t source_number) const;
+  [[nodiscard]] uint32_t NumberOf(Lot lot) const {
+    return lists_.at(lot.wave).shares[lot.index + 1].source;
+  }
+  [[nodiscard]] WorkerId id(Lot lot) const { return sources_[NumberOf(lot) + 1].id; }
   [[nodiscard]] pb::Peer peer(Lot lot) const;
   [[nodiscard]] std::span<const SlotRange> runs(Lot lot) const;
 
@@ -66,9 +75,6 @@ class SourceList {
     std::vector<SlotRange> runs;
   };
 
-  [[nodiscard]] uint32_t SourceOf(Lot lot) const {
-    return lists_.at(lot.wave).shares[lot.index + 1].source;
-  }
   void Take(const pb::Sources& sources);
   void Take(RunList list, const pb::ExchangeJob& job);
   void FindListed();

@@ -39,7 +39,7 @@ TEST_F(SourceListTest, KeepsAListForAsLongAsCallsNameIt) {
   later.clear_run_lists();
   Follow(later);
   EXPECT_THAT(list_.listed(), ElementsAre(1));
-  EXPECT_TRUE(list_.IsOpen(0));
+  EXPECT_TRUE(list_.Opened(0));
   EXPECT_FALSE(list_.has_all());
 }
 
@@ -51,7 +51,7 @@ TEST_F(SourceListTest, TakesFromACallThatWasOvertakenOnlyWhatStillHolds) {
   EXPECT_THAT(list_.listed(), IsEmpty());
   Follow(CallWith(3, {EvenList(0, 2), EvenList(1, 3)}));
   EXPECT_THAT(list_.listed(), ElementsAre(1));
-  EXPECT_FALSE(list_.IsOpen(0));
+  EXPECT_FALSE(list_.Opened(0));
   EXPECT_TRUE(list_.has_all());
   EXPECT_FALSE(Follow(later));
 }

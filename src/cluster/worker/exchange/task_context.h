@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -13,8 +12,7 @@
 #include "cluster/protocol/intervals.h"
 #include "cluster/worker/context.h"
 #include "cluster/worker/exchange/fair_memory.h"
-#include "cluster/worker/exchange/runs/kept_run.h"
-#include "cluster/worker/exchange/runs/run_room.h"
+#include "cluster/worker/exchange/runs/outbox.h"
 #include "cluster/worker/exchange/source_list.h"
 #include "runtime/base/memory.h"
 #include "runtime/base/signal.h"
@@ -37,11 +35,7 @@ struct OrderTurns {
 struct JobState {
   pb::ExchangeJob job;
   ExchangePlan plan;
-  std::map<SlotRange, std::shared_ptr<KeptRun>> runs;
-  RunFiles run_files;
-
-  // For any driver who asks again: each run's appearances, as a serialized TaskStatus.
-  std::map<SlotRange, std::string> appearances;
+  Outbox runs;
   SourceList sources;
   std::set<WorkerId> failed_holders;  // Of blocks.
   OrderTurns order_turns;
@@ -55,7 +49,6 @@ struct JobState {
 struct TaskContext {
   WorkerContext& worker;
   FairMemory& memory;
-  RunRoom& run_room;
   JobState& state;
 
   // Of an order task. They shrink when it is narrowed, unless it has begun to commit its segments.

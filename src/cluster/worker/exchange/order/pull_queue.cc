@@ -50,7 +50,7 @@ bool PullQueue::FollowList() {
     return list_->VersionOf(one.first) != one.second;
   };
   if (std::erase_if(begun_, is_outdated) > 0) {
-    std::erase_if(lots_, [this](Lot lot) { return !begun_.contains(lot.wave); });
+    EraseLots([this](Lot lot) { return !begun_.contains(lot.wave); });
   }
   return std::ranges::none_of(list_->listed(), [this](uint32_t wave) {
     return !begun_.contains(wave) && HasPartOfARun(wave);
@@ -72,20 +72,34 @@ bool PullQueue::BeginNextWave() {
 void PullQueue::PutAllBack() {
   begun_.clear();
   lots_.clear();
+  passed_over_.clear();
 }
 
 std::optional<Lot> PullQueue::TakeLot(const std::function<bool(Lot)>& free) {
-  ptrdiff_t passed = 0;
   do {
-    if (const auto found = std::find_if(lots_.begin() + passed, lots_.end(), std::cref(free));
-        found != lots_.end()) {
-      const Lot lot = *found;
-      lots_.erase(found);
-      return lot;
+    while (!lots_.empty()) {
+      const Lot lot = lots_.front();
+      lots_.pop_front();
+      if (free(lot)) return lot;
+      passed_over_[list_->id(lot)].push_back(lot);
     }
-    passed = std::ssize(lots_);
   } while (BeginNextWave());
   return std::nullopt;
+}
+
+void PullQueue::Release(WorkerId source) {
+  if (const auto lots = passed_over_.extract(source)) {
+    lots_.insert(lots_.begin(), lots.mapped().begin(), lots.mapped().end());
+  }
+}
+
+void PullQueue::SetAside(uint32_t wave) {
+  EraseLots([wave](Lot lot) { return lot.wave == wave; });
+}
+
+void PullQueue::EraseLots(const std::function<bool(Lot)>& unwanted) {
+  std::erase_if(lots_, std::cref(unwanted));
+  for (auto& [source, lots] : passed_over_) std::erase_if(lots, std::cref(unwanted));
 }
 
 }  // namespace eshuf

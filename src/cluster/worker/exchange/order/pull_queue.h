@@ -29,16 +29,19 @@ class PullQueue {
   bool FollowList();
 
   // Takes out the first lot that is `free` to be asked for. It may have no run that is wanted.
+  // Those that are not free are passed over until their source is released.
   std::optional<Lot> TakeLot(const std::function<bool(Lot)>& free);
+  void Release(WorkerId source);
+
+  // Passes over the rest of a wave until it has another list.
+  void SetAside(uint32_t wave);
   void PutAllBack();
-  [[nodiscard]] bool empty() const {
-    return lots_.empty() && begun_.size() == list_->listed().size();
-  }
 
  private:
   [[nodiscard]] size_t SlotsReceived(SlotRange run) const;
   [[nodiscard]] bool HasPartOfARun(uint32_t wave) const;
   bool BeginNextWave();
+  void EraseLots(const std::function<bool(Lot)>& unwanted);
 
   const pb::Waves* waves_;
   const SourceList* list_;
@@ -50,6 +53,7 @@ class PullQueue {
   // The waves whose lots have been lined up, each with the version of its list.
   std::map<uint32_t, uint64_t> begun_;
   std::deque<Lot> lots_;
+  std::map<WorkerId, std::vector<Lot>> passed_over_;  // By source.
 };
 
 }  // namespace eshuf

@@ -24,6 +24,7 @@ class PullQueueTest : public testing::Test {
   Waves TakeAllBut(uint64_t busy_worker) {
     Waves waves;
     const auto is_free = [&](Lot lot) { return list_.id(lot) != WorkerId(busy_worker); };
+    for (const uint64_t worker : {1, 2}) queue_.Release(WorkerId(worker));
     while (const auto lot = queue_.TakeLot(is_free)) waves.push_back(lot->wave);
     return waves;
   }
@@ -37,9 +38,8 @@ class PullQueueTest : public testing::Test {
 TEST_F(PullQueueTest, GivesReadyWavesInOrderAndRunsAheadOfABusySource) {
   SetReady({EvenList(2, 1), EvenList(0, 2)});
   EXPECT_THAT(TakeAllBut(1), ElementsAre(2, 0));
-  EXPECT_FALSE(queue_.empty());
   EXPECT_THAT(TakeAllBut(0), ElementsAre(2, 0));
-  EXPECT_TRUE(queue_.empty());
+  EXPECT_THAT(TakeAllBut(0), IsEmpty());
 }
 
 TEST_F(PullQueueTest, AWaveThatClosesComesRoundAgainWithoutWhatHasBeenReceived) {
@@ -62,7 +62,16 @@ TEST_F(PullQueueTest, AWavesNewListTakesThePlaceOfItsOldOne) {
   EXPECT_THAT(TakeAllBut(2), ElementsAre(0));
   SetReady({{.version = 2, .runs = {{0, {0, 2}}, {0, {6, 8}}}}});
   EXPECT_THAT(TakeAllBut(0), ElementsAre(0));
-  EXPECT_TRUE(queue_.empty());
+  EXPECT_THAT(TakeAllBut(0), IsEmpty());
+}
+
+TEST_F(PullQueueTest, AWaveThatIsSetAsideComesBackWithItsNextList) {
+  SetReady({EvenList(0, 1), EvenList(1, 2)});
+  EXPECT_THAT(TakeAllBut(2), ElementsAre(0, 1));
+  queue_.SetAside(0);
+  EXPECT_THAT(TakeAllBut(0), ElementsAre(1));
+  SetReady({EvenList(0, 3), EvenList(1, 2)});
+  EXPECT_THAT(TakeAllBut(0), ElementsAre(0, 0));
 }
 
 TEST_F(PullQueueTest, RefusesAListWithARunThatIsPartlyInHand) {

@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <memory>
+#include <ranges>
 #include <set>
 #include <utility>
 
 #include "cluster/protocol/task_memory.h"
 #include "cluster/protocol/timing.h"
 #include "cluster/protocol/waves.h"
+#include "cluster/worker/exchange/pull_answer.h"
 #include "runtime/base/counted.h"
 
 namespace eshuf {
@@ -25,8 +27,6 @@ constexpr uint64_t kNarrowBytesMax = 2 * kMiB;
 // The window widens only to what arrives in this time, so that a slow link's queue stays short.
 constexpr Duration kWideWindowTime = 150ms;
 
-constexpr Duration kPullPatience = 15s;
-
 // A task in waves that has stood still for so long may be waiting for work that needs its memory,
 // such as reading a lost block from its source again.
 constexpr Duration kStandstillMax = 5s;
@@ -38,8 +38,10 @@ constexpr size_t kPullsToCompare = 8;
 constexpr Duration kReconnectAfter = 1s;
 constexpr size_t kPullsForEachRepeat = 50;
 
-// In waves, a pull that stalls soon stops all workers, so it is begun again much earlier.
 constexpr int kUsualPullsInAStall = 5;
+
+// In waves, a pull makes way for another once it has taken as long as so many usual ones.
+constexpr int kUsualPullsInWindow = 2;
 
 uint64_t SlotsIn(const std::vector<SlotRange>& runs) {
   uint64_t slots = 0;
@@ -116,15 +118,18 @@ Task<Puller::End> Puller::Run() {
     if (state.sources.changes() != changes_followed_ && !FollowSources()) end = End::kStartsOver;
     if (end != End::kDone) break;
     FollowWaves();
-    StartPulls();
+    const double unused = StartPulls();
     const Instant now = host_->Now();
     if (now - reported_ >= kReviewInterval) Report();
-    const bool idle = job_->has_waves() && IsIdle();
     co_await WaitAtMost(*host_, state.news, kReviewInterval);
     pb::TaskStatus& status = task_->status;
-    if (idle) status.set_seconds_idle(status.seconds_idle() + Seconds(host_->Now() - now));
+    // A pause of this worker's own is no idle time.
+    const Duration waited = std::min(host_->Now() - now, kReviewInterval);
+    if (job_->has_waves())
+      status.set_seconds_idle(status.seconds_idle() + (unused * Seconds(waited)));
   }
   sources_.clear();
+  missed_.clear();
   if (end == End::kDone) Report();
   co_return end;
 }
@@ -135,28 +140,38 @@ bool Puller::MustLetGo() const {
   return still > kStandstillMax + task_->state.slack && task_->worker.work.shuts_out_any();
 }
 
-bool Puller::IsIdle() const {
-  const auto holds_up = [this, now = host_->Now()](const Source& source) {
-    return !source.busy() || source.failed || IsLate(source, now);
-  };
-  return queue_->empty() && sources_.size() <= sources_total_ / 4 &&
-         std::ranges::none_of(sources_, holds_up);
+std::list<Puller::Source>::iterator Puller::Drop(std::list<Source>::iterator source) {
+  const WorkerId id(source->peer.id());
+  const auto [first, end] = waves_taken_.equal_range(id);
+  waves_taken_.erase(
+      std::find_if(first, end, [&](const auto& one) { return one.second == source->wave; }));
+  queue_->Release(id);
+  return sources_.erase(source);
+}
+
+size_t Puller::DropSources(const std::function<bool(Source&)>& unwanted) {
+  const size_t before = sources_.size();
+  for (auto source = sources_.begin(); source != sources_.end();) {
+    source = unwanted(*source) ? Drop(source) : std::next(source);
+  }
+  return before - sources_.size();
 }
 
 bool Puller::FollowSources() {
   const SourceList& list = task_->state.sources;
   if (!queue_->FollowList()) return false;
   Duration longest{};
-  const size_t given_up = sources_.remove_if([&](Source& source) {
+  std::erase_if(missed_, [&](const auto& one) { return list.VersionOf(one.first) != one.second; });
+  const size_t given_up = DropSources([&](Source& source) {
     const uint64_t version = list.VersionOf(source.wave);
     if (version == 0 || std::exchange(source.list_version, version) == version) return false;
     if (!source.busy() || source.failed) return true;
-    for (const Lot lot : list.LotsOf(source.wave)) {
-      if (list.id(lot) != source.peer.id()) continue;
-      source.runs = queue_->RunsWanted(lot);
-      if (std::ranges::includes(source.runs, source.asking)) return false;
+    if (const std::optional<Lot> lot = list.LotOf(source.wave, source.number)) {
+      source.runs = queue_->RunsWanted(*lot);
+      if (list.id(*lot) == source.peer.id() && std::ranges::includes(source.runs, source.asking))
+        return false;
     }
-    longest = std::max(longest, host_->Now() - source.asked);
+    if (!source.awaits_runs) longest = std::max(longest, host_->Now() - source.asked);
     return true;
   });
   wasted_ += longest;
@@ -168,10 +183,11 @@ bool Puller::FollowSources() {
 
 // A pull goes on although its wave is no longer ready, since its own runs may still exist.
 void Puller::FollowWaves() {
-  const auto is_gone = [&listed = task_->state.sources.listed()](const Source& one) {
-    return !one.busy() && std::ranges::count(listed, one.wave) == 0;
+  const auto is_gone = [this](const Source& one) {
+    return !one.busy() && !one.runs.empty() &&
+           (task_->state.sources.VersionOf(one.wave) == 0 || missed_.contains(one.wave));
   };
-  if (sources_.remove_if(is_gone) > 0) Report();
+  if (DropSources(is_gone) > 0) Report();
 }
 
 // Each source gets no more than its share of the pulls, or they would gather at the slowest and
@@ -179,17 +195,18 @@ void Puller::FollowWaves() {
 std::list<Puller::Source>::iterator Puller::TakeUpNext(size_t width) {
   const SourceList& list = task_->state.sources;
   const std::optional<Lot> lot = queue_->TakeLot([&](Lot next) {
-    const WorkerId id = list.id(next);
+    const auto [first, end] = waves_taken_.equal_range(list.id(next));
     size_t pulls = 0;
-    for (const Source& source : sources_) {
-      if (source.peer.id() == id) pulls += source.wave == next.wave ? width : 1;
-    }
-    return pulls < DivideUp(width, sources_total_);
+    for (const auto& [id, wave] : std::ranges::subrange(first, end))
+      pulls += wave == next.wave ? width : 1;
+    return pulls < std::max<size_t>(width / sources_total_, 1);
   });
   if (!lot) return sources_.end();
   const auto source = sources_.emplace(sources_.end(), *host_);
   source->peer = list.peer(*lot);
+  source->number = list.NumberOf(*lot);
   source->wave = lot->wave;
+  waves_taken_.emplace(list.id(*lot), lot->wave);
   source->list_version = list.VersionOf(lot->wave);
   source->runs = queue_->RunsWanted(*lot);
   return source;
@@ -207,13 +224,6 @@ std::vector<SlotRange> Puller::NextPull(const Source& source) const {
   return runs;
 }
 
-bool Puller::HasRoomFor(const Source& next) {
-  const size_t others = std::ranges::count_if(sources_, [](const Source& source) {
-    return source.busy() && !source.answering && !source.failed;
-  });
-  return intake_->Admits(BytesExpected(SlotsIn(NextPull(next))), others);
-}
-
 // While few have ended. If none has, those whose bytes are still arriving tell.
 Duration Puller::UsualPullAtLeast(Instant now) const {
   if (pulls_done_ > 0) return pull_time_ / pulls_done_;
@@ -228,6 +238,7 @@ Duration Puller::UsualPullAtLeast(Instant now) const {
 // has been lost that way.
 bool Puller::IsLate(const Source& source, Instant now) const {
   if (!source.busy() || now - source.asked <= wasted_ + task_->state.slack) return false;
+  if (source.awaits_runs) return now - source.asked > LateAfter(kRunWait);
   if (pulls_done_ < std::clamp<size_t>(sources_total_ / 2, 2, kPullsToCompare)) {
     return !source.answering && now - source.asked > LateAfter(kLateMargin) &&
            now - source.asked > LateAfter(UsualPullAtLeast(now));
@@ -237,53 +248,77 @@ bool Puller::IsLate(const Source& source, Instant now) const {
   return now - source.asked > LateAfter(3 * mean);
 }
 
+// The window is for bytes that are arriving. So a pull that is late makes way for another, and in
+// waves so does one that is merely slow.
+bool Puller::IsInWindow(const Source& source, Instant now) const {
+  if (!source.busy() || source.failed || source.awaits_runs) return false;
+  if (!job_->has_waves() || pulls_done_ < kPullsToCompare) return !IsLate(source, now);
+  return now - source.asked <=
+         std::max<Duration>(kUsualPullsInWindow * recent_pull_time_, kReviewInterval);
+}
+
 bool Puller::HasStalled(const Source& source, Instant now) const {
   const Duration waited = now - source.asked;
-  if (!source.busy()) return false;
-  if (!job_->has_waves() || pulls_done_ < kPullsToCompare) {
-    return !source.answering && IsLate(source, now) && waited > kReconnectAfter;
-  }
-  const Duration usual = pull_time_ / pulls_done_;
-  return source.peer.id() != task_->worker.id &&
-         waited > std::max(kUsualPullsInAStall * usual, kLateMargin) + task_->state.slack;
+  if (!source.busy() || waited <= kReconnectAfter || !IsLate(source, now)) return false;
+  if (!job_->has_waves() || pulls_done_ < kPullsToCompare) return !source.answering;
+  return source.peer.id() != task_->worker.id && waited > kUsualPullsInAStall * recent_pull_time_;
 }
 
 void Puller::Ask(Source& source) {
   source.pull.Cancel();
-  task_->worker.counters.pulls.Add(task_->extra || !source.asking.empty());
+  if (!source.awaits_runs) {
+    task_->worker.counters.pulls.Add(task_->extra || source.failed || source.asked_again);
+  }
   source.asking = NextPull(source);
   source.answering = false;
   source.pull.Spawn(PullFrom(source));
 }
 
-void Puller::StartPulls() {
+// Returns the part of the window that stays unused for want of runs.
+double Puller::StartPulls() {
   const Instant now = host_->Now();
   const size_t width = Width();
-  size_t on_time = 0;
-  size_t busy = 0;
-  bool has_room = true;
-  for (auto entry = sources_.begin(); on_time < width && busy < width + kPullsMax;) {
-    if (entry == sources_.end() && has_room) entry = TakeUpNext(width);
-    if (entry == sources_.end()) return;
-    Source& source = *entry;
-    if (source.runs.empty() && !source.busy()) {
-      entry = sources_.erase(entry);
-      continue;
-    }
-    if (!source.busy() && now >= source.retry_at) {
-      source.asked = now;
-      has_room = has_room && HasRoomFor(source);
-      if (has_room) Ask(source);
-    } else if (HasStalled(source, now) && asked_again_ <= 1 + (pulls_done_ / kPullsForEachRepeat) &&
-               !std::exchange(source.asked_again, true)) {
+  size_t in_window = 0;
+  size_t unanswered = 0;  // Among those.
+  size_t slow = 0;        // Outside the window, but arriving.
+  DropSources([](const Source& source) { return source.runs.empty() && !source.busy(); });
+  for (Source& source : sources_) {
+    if (HasStalled(source, now) && asked_again_ <= 1 + (pulls_done_ / kPullsForEachRepeat) &&
+        !std::exchange(source.asked_again, true)) {
       ++asked_again_;
       Ask(source);
     }
-    // Late pulls make way for others, so that a dead machine's do not stop the rest.
-    busy += source.busy() ? 1 : 0;
-    on_time += source.busy() && !source.failed && !IsLate(source, now) ? 1 : 0;
-    ++entry;
+    const bool counts = IsInWindow(source, now);
+    in_window += counts ? 1 : 0;
+    unanswered += counts && !source.answering ? 1 : 0;
+    slow += !counts && source.busy() && source.answering ? 1 : 0;
   }
+  bool has_room = true;
+  const auto is_open = [&] {
+    return has_room && in_window < width && in_window + slow < width + kPullsMax;
+  };
+  for (auto entry = sources_.begin();;) {
+    if (entry == sources_.end() && is_open()) entry = TakeUpNext(width);
+    if (entry == sources_.end()) break;
+    if (entry->runs.empty() && !entry->busy()) {
+      entry = Drop(entry);
+      continue;
+    }
+    Source& source = *entry++;
+    if (source.busy() || now < source.retry_at) continue;
+    if (!source.awaits_runs) {
+      if (!is_open()) continue;
+      has_room = intake_->Admits(BytesExpected(SlotsIn(NextPull(source))), unanswered);
+      if (!has_room) continue;
+      in_window += source.failed ? 0 : 1;
+      unanswered += source.failed ? 0 : 1;
+    }
+    source.asked = now;
+    Ask(source);
+  }
+  if (!is_open()) return 0;
+  const auto wanted = static_cast<double>(std::min(width, sources_total_));
+  return std::max(1 - (static_cast<double>(in_window + slow) / wanted), 0.0);
 }
 
 void Puller::Report() {
@@ -294,6 +329,8 @@ void Puller::Report() {
   intake_->Report(status);
   status.clear_stuck_on();
   status.clear_runs_missing();
+  status.clear_lists_missed();
+  for (const auto [wave, version] : missed_) status.add_lists_missed(version);
   double slots_arriving = 0;
   for (const Source& source : sources_) {
     if (source.share_arrived) {
@@ -343,21 +380,7 @@ Task<> Puller::PullFrom(Source& source) {
   source.failed = !received.ok();
   if (!received.Is(ErrorKind::kUnavailable)) NoteAnswer(source);
   source.lacks_runs = received.Is(ErrorKind::kNotFound) || received.Is(ErrorKind::kCorrupt);
-  if (received.ok()) {
-    moved_ = host_->Now();
-    for (const SlotRange run : source.asking) queue_->NoteReceived(run);
-    if (job_->has_waves() && !queue_->Lacks(source.wave)) {
-      task_->status.set_lacks_wave(static_cast<int>(source.wave), false);
-      task_->TellDriver();
-    }
-    std::erase_if(source.runs,
-                  [&](SlotRange run) { return std::ranges::binary_search(source.asking, run); });
-    if (source.peer.id() != task_->worker.id) {
-      ++pulls_done_;
-      slots_pulled_ += SlotsIn(source.asking);
-      pull_time_ += host_->Now() - source.asked;
-    }
-  } else {
+  if (!received.ok()) {
     // A source drops a puller that takes its frames too slowly, and the whole pull is then lost.
     if (source.answering)
       runs_at_once_ = std::min(runs_at_once_, DivideUp(source.asking.size(), 2));
@@ -366,47 +389,91 @@ Task<> Puller::PullFrom(Source& source) {
   task_->state.news.NotifyAll();
 }
 
+// The intake has the pieces now, so nothing may be awaited before this.
+void Puller::NoteReceived(Source& source, uint64_t bytes) {
+  moved_ = host_->Now();
+  pb::TaskStatus& status = task_->status;
+  status.set_bytes_pulled(status.bytes_pulled() + bytes);
+  for (const SlotRange run : source.asking) queue_->NoteReceived(run);
+  if (job_->has_waves() && !queue_->Lacks(source.wave)) {
+    status.set_lacks_wave(static_cast<int>(source.wave), false);
+    task_->TellDriver();
+  }
+  std::erase_if(source.runs,
+                [&](SlotRange run) { return std::ranges::binary_search(source.asking, run); });
+  if (source.peer.id() == task_->worker.id) return;
+  const Duration took = moved_ - source.asked;
+  ++pulls_done_;
+  slots_pulled_ += SlotsIn(source.asking);
+  pull_time_ += took;
+  const auto weight = static_cast<int64_t>(std::min(pulls_done_, 4 * kPullsToCompare));
+  recent_pull_time_ += (took - recent_pull_time_) / weight;
+}
+
+void Puller::NoteNoData(Source& source, pb::PullReply::Runs runs) {
+  source.awaits_runs = runs == pb::PullReply::COMING;
+  if (runs != pb::PullReply::LACK_PLACES) return;
+  if (task_->state.sources.VersionOf(source.wave) != source.list_version) return;
+  if (missed_.emplace(source.wave, source.list_version).second) task_->TellDriver();
+  queue_->SetAside(source.wave);
+}
+
 // False unless the runs are in this worker's memory, and there is room. A pull may be cancelled at
 // any time, so it must not wait for a disk.
-Task<bool> Puller::CopyOwn(Source& source) {
-  PieceReader pieces(task_->state.plan, task_->places);
+Task<bool> Puller::CopyOwn(Source& source, const pb::Pull& request) {
+  JobState& state = task_->state;
+  if (source.awaits_runs || StateOfRuns(state, request) != pb::PullReply::READY) co_return false;
+  PieceReader pieces(state.plan, CellsOf(request));
   for (const SlotRange slots : source.asking) {
-    const auto run = task_->state.runs.find(slots);
-    if (run == task_->state.runs.end() || std::ranges::any_of(*run->second, &RunPart::on_disk)) {
-      co_return false;
-    }
-    pieces.Add(run->second);
+    if (std::ranges::any_of(*state.runs.Get(slots), &RunPart::on_disk)) co_return false;
+    pieces.Add(state.runs.Get(slots));
   }
   const auto copy = [&](std::span<char> room) {
     source.answering = true;
     return host_->Offload([&pieces, room] { pieces.Read(room, /*past_cache=*/true); });
   };
-  co_return co_await intake_->Take(pieces.Locate(), copy);
+  const uint64_t bytes = pieces.Locate();
+  if (!co_await intake_->Take(bytes, copy)) co_return false;
+  NoteReceived(source, bytes);
+  Acknowledge(state, request);
+  co_return true;
 }
 
 Task<> Puller::Receive(Source& source) {
-  if (source.peer.id() == task_->worker.id) {
-    if (co_await CopyOwn(source)) co_return;
-  }
   pb::Pull request;
   request.set_job(task_->state.job.id());
   SetRange(request, task_->places);
   for (const SlotRange run : source.asking) SetRange(*request.add_runs(), run);
+  request.set_wave_opened(task_->state.sources.Opened(source.wave).value_or(0));
+  request.set_only_await(source.awaits_runs);
+  if (source.peer.id() == task_->worker.id) {
+    if (co_await CopyOwn(source, request)) co_return;
+  }
   source.awaits_answer = source.peer.id() != task_->worker.id;
   RpcClient::Call call =
       co_await task_->worker.rpc.Open(source.peer, kPullPatience + task_->state.slack);
   co_await call->Send(request);
   pb::PullReply reply;
   co_await call->Receive(reply);
-  source.answering = true;
   NoteAnswer(source);
+  if (request.only_await() || reply.runs() != pb::PullReply::READY) {
+    NoteNoData(source, reply.runs());
+    co_return call.Finish();
+  }
+  source.answering = true;
   source.share_arrived = [&, before = call->wire_bytes_received()] {
     const uint64_t arrived = std::min(call->wire_bytes_received() - before, reply.bytes());
     return static_cast<double>(arrived) / static_cast<double>(reply.bytes() + 1);
   };
   const auto end = [](Source* ended) { ended->share_arrived = nullptr; };
-  const std::unique_ptr<Source, decltype(end)> arrives(&source, end);
+  std::unique_ptr<Source, decltype(end)> arrives(&source, end);
   co_await intake_->Receive(call.channel(), reply.bytes());
+  arrives.reset();
+  NoteReceived(source, reply.bytes());
+  const pb::Empty acknowledgement;
+  if (job_->has_waves()) {
+    if (!(co_await Try(call->Send(acknowledgement))).ok()) co_return;
+  }
   call.Finish();
 }
 

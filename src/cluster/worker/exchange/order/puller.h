@@ -1,7 +1,8 @@
 // Pulls one range of cells from every run of a job, each slot exactly once.
 //
 // The receiver asks, so it alone decides how much is on its way to it. When runs are made again
-// elsewhere, in whatever parts, it asks only for the slots that it still lacks.
+// elsewhere, in whatever parts, it asks only for the slots that it still lacks. A source that
+// is not ready, or stalls, takes no room in the window, and so holds up no other.
 #pragma once
 
 #include <cstdint>
@@ -37,6 +38,7 @@ class Puller {
     explicit Source(Host& host) : pull(host) {}
 
     pb::Peer peer;
+    uint32_t number = 0;  // By which lists name it.
     uint32_t wave = 0;
     uint64_t list_version = 0;
     std::vector<SlotRange> runs;    // Those still wanted.
@@ -48,6 +50,7 @@ class Puller {
     bool asked_again = false;
     bool failed = false;
     bool lacks_runs = false;
+    bool awaits_runs = false;               // They are not made yet, so it asks for no data.
     std::function<double()> share_arrived;  // While its data comes.
     TaskGroup pull;
 
@@ -56,24 +59,27 @@ class Puller {
 
   bool FollowSources();
   void FollowWaves();
+  size_t DropSources(const std::function<bool(Source&)>& unwanted);
+  std::list<Source>::iterator Drop(std::list<Source>::iterator source);
   std::list<Source>::iterator TakeUpNext(size_t width);
   [[nodiscard]] bool MustLetGo() const;
-  [[nodiscard]] bool IsIdle() const;
   [[nodiscard]] uint64_t BytesExpected(uint64_t slots) const;
   [[nodiscard]] std::vector<SlotRange> NextPull(const Source& source) const;
-  bool HasRoomFor(const Source& next);
   [[nodiscard]] uint64_t PieceBytes() const;  // In waves.
   [[nodiscard]] size_t Width() const;
-  void StartPulls();
+  double StartPulls();
   void Report();
   void ReportBrokenLinks(Duration passed);
   void Ask(Source& source);
   [[nodiscard]] Duration UsualPullAtLeast(Instant now) const;
   [[nodiscard]] bool IsLate(const Source& source, Instant now) const;
+  [[nodiscard]] bool IsInWindow(const Source& source, Instant now) const;
   [[nodiscard]] bool HasStalled(const Source& source, Instant now) const;
   void NoteAnswer(Source& source);
   Task<> PullFrom(Source& source);
-  Task<bool> CopyOwn(Source& source);
+  void NoteReceived(Source& source, uint64_t bytes);
+  void NoteNoData(Source& source, pb::PullReply::Runs runs);
+  Task<bool> CopyOwn(Source& source, const pb::Pull& request);
   Task<> Receive(Source& source);
 
   TaskContext* task_;
@@ -89,13 +95,17 @@ class Puller {
   size_t pulls_done_ = 0;  // From other workers. So are the next two.
   uint64_t slots_pulled_ = 0;
   Duration pull_time_{};
+  Duration recent_pull_time_{};     // A mean in which the latest weigh most.
   Duration wasted_{};               // In pulls that were cut off because their runs moved.
   size_t runs_at_once_ = SIZE_MAX;  // In one pull.
   size_t asked_again_ = 0;
   Instant reported_;
   std::map<WorkerId, Duration> unanswered_for_;  // Also in pulls that have been given up.
 
-  std::list<Source> sources_;  // The lots that have been taken from the queue.
+  std::map<uint32_t, uint64_t> missed_;  // By wave, the list that names a run without its places.
+
+  std::multimap<WorkerId, uint32_t> waves_taken_;  // By source, of the next.
+  std::list<Source> sources_;                      // The lots that have been taken from the queue.
 };
 
 }  // namespace eshuf

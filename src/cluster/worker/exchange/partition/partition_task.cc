@@ -93,6 +93,15 @@ Task<> AddStoredBlock(TaskContext& task, const pb::BlockSource& source, BlockWit
   }
 }
 
+std::vector<CellRange> PlacesWanted(const pb::ExchangeJob& job, const pb::RunTask& request) {
+  std::vector<CellRange> places;
+  for (const pb::CellRange& range : request.wanted().empty() ? job.wanted() : request.wanted()) {
+    places.push_back(CellsOf(range));
+  }
+  if (places.empty()) places.push_back({.end = job.cells()});
+  return places;
+}
+
 Task<> MakeRun(TaskContext& task, const pb::RunTask& request) {
   const SlotRange slots = SlotsOf(request.id());
   if (std::cmp_not_equal(request.blocks_size(), slots.size())) {
@@ -116,6 +125,13 @@ Task<> MakeRun(TaskContext& task, const pb::RunTask& request) {
     bytes += more;
     bytes_min = std::max(bytes_min, fixed + more);
   }
+  std::unique_ptr<Counted> being_made;
+  if (request.unsent_bytes_max() > 0) {
+    const pb::ExchangeJob& job = task.state.job;
+    const uint64_t likely = ShareStart(ShareStart(job.bytes(), slots.size(), job.slots()),
+                                       plan.CellsWanted(), job.cells());
+    being_made = co_await task.state.runs.AwaitPace(likely + 1, request.unsent_bytes_max());
+  }
   const MemoryPool::Grant grant = co_await task.Begin(
       pb::TaskId::PARTITION, std::min(bytes, LargeTaskBytesMax(worker.memory)), bytes_min);
   RunMaker maker(task, request, plan, grant.bytes());
@@ -129,20 +145,19 @@ Task<> MakeRun(TaskContext& task, const pb::RunTask& request) {
                                             : AddStoredBlock(task, source, witness, maker));
     maker.EndBlock();
   }
-  auto run = std::make_shared<KeptRun>(co_await maker.Finish());
+  KeptRun parts = co_await maker.Finish();
   pb::TaskStatus report;
   for (const BlockWitness& witness : witnesses) *report.add_appearances() = witness.Finish();
-  task.state.appearances.insert_or_assign(slots, report.SerializeAsString());
-  task.state.runs.insert_or_assign(slots, std::move(run));
+  task.state.runs.Add(slots, {.parts = std::move(parts),
+                              .places = PlacesWanted(task.state.job, request),
+                              .appearances = report.SerializeAsString(),
+                              .is_paced = being_made != nullptr});
 }
 
 bool IsMade(const JobState& state, const pb::RunTask& request) {
-  const auto run = state.runs.find(SlotsOf(request.id()));
-  if (run == state.runs.end()) return false;
-  const auto& wanted = request.wanted().empty() ? state.job.wanted() : request.wanted();
-  if (wanted.empty()) return Holds(*run->second, {.end = state.job.cells()});
-  return std::ranges::all_of(
-      wanted, [&](const pb::CellRange& places) { return Holds(*run->second, CellsOf(places)); });
+  return std::ranges::all_of(PlacesWanted(state.job, request), [&](CellRange places) {
+    return state.runs.StateOf(SlotsOf(request.id()), places) == pb::PullReply::READY;
+  });
 }
 
 }  // namespace
@@ -150,7 +165,7 @@ bool IsMade(const JobState& state, const pb::RunTask& request) {
 Task<> RunPartitionTask(TaskContext& task, const pb::RunTask& request) {
   const SlotRange slots = SlotsOf(request.id());
   if (!IsMade(task.state, request)) co_await MakeRun(task, request);
-  CHECK(task.status.MergeFromString(task.state.appearances.at(slots)));
+  CHECK(task.status.MergeFromString(task.state.runs.AppearancesOf(slots)));
 }
 
 }  // namespace eshuf

@@ -151,8 +151,7 @@ Task<> RunMaker::WritePart(RunParts& parts) {
     part = parts.Next(scratch);
     bytes = RunBytes(plan, part);
   });
-  run_.push_back(co_await task_->run_room.Take(worker.host, task_->state.run_files, bytes,
-                                               request_->run_bytes_to_follow()));
+  run_.push_back(co_await task_->state.runs.TakeRoom(bytes, request_->run_bytes_to_follow()));
   run_.back().places = plan.wanted;
   if (!run_.back().on_disk) co_return co_await Scatter(part, scratch);
   for (auto& [sizes, unread] : std::exchange(unread_, {})) {

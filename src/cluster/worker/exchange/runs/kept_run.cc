@@ -14,7 +14,44 @@ constexpr size_t kPiecesRemembered = 128;
 
 Error Damaged() { return {ErrorKind::kCorrupt, "a run was damaged on disk"}; }
 
+// The marks at which each of these places begins, and at which the last ends.
+std::span<const RunMark> MarksOf(const RunPart& part, CellRange places) {
+  return {
+      reinterpret_cast<const RunMark*>(part.memory.data()) + part.places.CountBefore(places.begin),
+      places.size() + 1};
+}
+
 }  // namespace
+
+uint64_t BytesOfPlaces(const RunPart& part, std::span<const CellRange> places) {
+  uint64_t bytes = sizeof(RunMark);
+  for (const CellRange range : places) {
+    const std::span<const RunMark> marks = MarksOf(part, range);
+    bytes += (range.size() * sizeof(RunMark)) + marks.back().offset - marks.front().offset;
+  }
+  return bytes;
+}
+
+void CopyPlaces(const RunPart& from, std::span<const CellRange> places, uint32_t cells,
+                const RunPart& to) {
+  const std::string_view records =
+      View(from.memory).substr((from.places.CountBefore(cells) + 1) * sizeof(RunMark));
+  const uint64_t records_at = to.offset + ((to.places.CountBefore(cells) + 1) * sizeof(RunMark));
+  std::vector<RunMark> copied(1);
+  for (const CellRange range : places) {
+    const std::span<const RunMark> marks = MarksOf(from, range);
+    const auto between = [&](size_t first, size_t last) {
+      return records.substr(marks[first].offset, marks[last].offset - marks[first].offset);
+    };
+    to.file->Write(records_at + copied.back().offset, between(0, range.size()));
+    for (size_t place = 0; place < range.size(); ++place) {
+      const std::string_view bytes = between(place, place + 1);
+      copied.push_back({.offset = static_cast<uint32_t>(copied.back().offset + bytes.size()),
+                        .crc = to.on_disk ? Crc32(bytes, copied.back().crc) : 0});
+    }
+  }
+  to.file->Write(to.offset, View(WritableBytesOf(std::span(copied))));
+}
 
 bool Holds(const KeptRun& run, CellRange places) {
   return std::ranges::all_of(run, [&](const RunPart& part) { return part.places.Wants(places); });

@@ -19,12 +19,20 @@ namespace eshuf {
 struct RunPart {
   std::shared_ptr<File> file;
   uint64_t offset = 0;
+  uint64_t bytes = 0;
   bool on_disk = false;
   std::span<char> memory{};  // All of the file, if it is not on disk.
   CellFilter places{};       // Those that it holds. Its marks count only those.
 };
 
 using KeptRun = std::vector<RunPart>;
+
+// The room that a part takes if it holds only some `places`, which ascend, of this one in memory.
+uint64_t BytesOfPlaces(const RunPart& part, std::span<const CellRange> places);
+
+// Fills such a part, with CRCs if it is on disk. It blocks.
+void CopyPlaces(const RunPart& from, std::span<const CellRange> places, uint32_t cells,
+                const RunPart& to);
 
 bool Holds(const KeptRun& run, CellRange places);
 

@@ -50,19 +50,32 @@ Task<RunPart> RunRoom::Take(Host& host, RunFiles& files, uint64_t bytes, uint64_
   credit_ += ShareStart(bytes, std::min(all, memory_.capacity() - memory_used_), all);
   if (credit_ >= bytes) {
     credit_ -= bytes;
-    if (std::optional<MemoryPool::Grant> grant = memory_.TryTake(bytes)) {
-      const std::span<char> memory = grant->bytes();
-      co_return RunPart{.file = std::make_shared<MemoryFile>(*this, std::move(*grant)),
-                        .memory = memory};
-    }
+    if (std::optional<RunPart> part = TryTake(bytes)) co_return std::move(*part);
   }
+  co_return co_await TakeFile(host, files, bytes);
+}
+
+std::optional<RunPart> RunRoom::TryTake(uint64_t bytes) {
+  std::optional<MemoryPool::Grant> grant = memory_.TryTake(bytes);
+  if (!grant) return std::nullopt;
+  const std::span<char> memory = grant->bytes();
+  return RunPart{.file = std::make_shared<MemoryFile>(*this, std::move(*grant)),
+                 .bytes = bytes,
+                 .memory = memory};
+}
+
+// Only the newer files are shared, so that the older ones end even while more parts keep coming.
+Task<RunPart> RunRoom::TakeFile(Host& host, RunFiles& files, uint64_t bytes) {
   std::erase_if(files.open, [](const RunFiles::Shared& one) { return one.file.expired(); });
   if (files.open.size() >= kFilesOfAJobMax) {
-    auto& [file, end] = files.open[files.turn++ % files.open.size()];
-    co_return RunPart{
-        .file = file.lock(), .offset = std::exchange(end, end + bytes), .on_disk = true};
+    auto& [file, end] =
+        files.open.rbegin()[static_cast<ptrdiff_t>(files.turn++ % (kFilesOfAJobMax / 2))];
+    co_return RunPart{.file = file.lock(),
+                      .offset = std::exchange(end, end + bytes),
+                      .bytes = bytes,
+                      .on_disk = true};
   }
-  RunPart part{.file = spares_->Take(bytes + (bytes / 8)), .on_disk = true};
+  RunPart part{.file = spares_->Take(bytes + (bytes / 8)), .bytes = bytes, .on_disk = true};
   if (!part.file) {
     co_await host.Offload([&] {
       part.file = disk_->CreateScratch();

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "cluster/worker/exchange/runs/kept_run.h"
@@ -33,6 +34,14 @@ class RunRoom {
   // those that go to disk are spread evenly among the others, so that writing them holds up no
   // scan.
   Task<RunPart> Take(Host& host, RunFiles& files, uint64_t bytes, uint64_t bytes_to_follow);
+
+  // The same in memory only, and on disk only.
+  std::optional<RunPart> TryTake(uint64_t bytes);
+  Task<RunPart> TakeFile(Host& host, RunFiles& files, uint64_t bytes);
+
+  // These two are of its memory.
+  [[nodiscard]] bool Has(uint64_t bytes) { return memory_.TryTake(bytes).has_value(); }
+  [[nodiscard]] uint64_t capacity() const { return memory_.capacity(); }
 
   // For a run that is no longer needed. Files that only it had become spares, and leave `files`.
   void TakeBack(RunFiles& files, std::shared_ptr<KeptRun> run);

@@ -1,0 +1,51 @@
+// How long the senders of a job in waves still need for the runs that they have been given. A
+// sender's queue is the slots that it has yet to make, or that most receivers have yet to pull.
+//
+// Its speed is what it has lately sent, compared with the others. A sender that could do more has a
+// short queue, so it is given more, and its speed then rises too.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstdint>
+#include <span>
+
+#include "cluster/protocol/ids.h"
+
+namespace eshuf {
+
+class SenderQueues {
+ public:
+  // In slots.
+  struct Report {
+    WorkerId worker;
+    double queued = 0;
+    double sent = 0;  // Since the job began.
+  };
+
+  explicit SenderQueues(uint32_t stripe_slots) : stripe_slots_(stripe_slots) {}
+
+  // Once for each wave that opens, with all workers that may be given runs.
+  void Measure(std::span<const Report> reports);
+
+  void Give(WorkerId worker, uint32_t slots) { senders_[worker].queued += slots; }
+
+  // The waves that would pass until the worker had sent one more stripe.
+  [[nodiscard]] double WavesToSend(WorkerId worker) const;
+
+  // Whether that is clearly more than with the others.
+  [[nodiscard]] bool IsBehind(WorkerId worker) const;
+
+ private:
+  struct Sender {
+    double queued = 0;
+    double sent = 0;
+    double sent_lately = 0;
+    double speed = 1;  // The mean is 1.
+  };
+
+  double stripe_slots_;
+  double usual_waves_ = 0;
+  boost::unordered_flat_map<uint64_t, Sender> senders_;
+};
+
+}  // namespace eshuf
