@@ -16,7 +16,7 @@ add_executable(scenario_test EXCLUDE_FROM_ALL beds.cc churn.cc departures.cc scr
 target_link_libraries(scenario_test PRIVATE eshuf_simulation GTest::gmock_main)
 
 add_executable(full_job EXCLUDE_FROM_ALL full_job.cc meter.cc stand_in.cc stand_in_blobs.cc
-  stand_in_load.cc stand_in_pace.cc)
+  stand_in_load.cc stand_in_tasks.cc)
 target_link_libraries(full_job PRIVATE eshuf_fakes)
 
 add_executable(fault_times EXCLUDE_FROM_ALL beds.cc fault_times.cc store_link.cc)

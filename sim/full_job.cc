@@ -257,7 +257,7 @@ class FullJob {
   Cluster cluster_;
   Server* coordinator_;
   ApiClient api_;
-  StandInCommons commons_;
+  StandInCommons commons_{.exchange = StandInExchange(cluster_.client)};
   std::deque<StandIn> workers_;
   uint32_t epochs_ = 0;
   bool killed_ = false;
