@@ -69,12 +69,6 @@ void Attempts::NoteStatus(Attempt& attempt, pb::TaskStatus& status) {
 
 void Attempts::NoteWaves(Attempt& attempt) {
   const auto lacked = static_cast<uint32_t>(std::ranges::count(attempt.status.lacks_wave(), true));
-  const bool is_stuck = !attempt.status.stuck_on().empty() &&
-                        attempt.heard - attempt.gained > kDeadAfter + crew_->slack();
-  if (std::exchange(attempt.follows_waves, lacked > 0 && !is_stuck) && !attempt.follows_waves) {
-    (*crew_)[attempt.worker].owes_since[pb::TaskId::ORDER] =
-        is_stuck ? attempt.gained : attempt.heard;
-  }
   if (std::exchange(attempt.waves_lacked, lacked) == lacked) return;
   ++wave_news_;
   news_->NotifyAll();
@@ -110,8 +104,9 @@ void Attempts::Cancel(AttemptId id) {
 
 void Attempts::Narrow(AttemptId id, uint32_t end) {
   Attempt& attempt = entries_.at(id).attempt;
-  CHECK(id.cells().begin < end && end < attempt.places_end);
+  CHECK(id.cells().begin <= end && end < attempt.places_end);
   attempt.places_end = end;
+  ++wave_news_;
   conversations_.at(id.worker).Poke();
 }
 

@@ -30,7 +30,8 @@ class Attempts {
   void Start(AttemptId id, std::string details = "", Scheduler::Seat seat = {});
   void Cancel(AttemptId id);
 
-  // Has an order task give up its places from `end` on. It may deliver them all the same.
+  // Has an order task give up its places from `end` on. It may deliver them all the same. One
+  // that keeps none is not told.
   void Narrow(AttemptId id, uint32_t end);
 
   // One that has ended, and so is no longer under way.

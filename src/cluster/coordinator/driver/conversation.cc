@@ -137,7 +137,8 @@ Task<> Conversation::Ask(Channel& channel) {
   request_.clear_narrowed();
   for (const Topic& topic : topics_) {
     const Attempt& attempt = *topic.attempt;
-    if (topic.has_ended() || attempt.places_end == attempt.range.end) continue;
+    const bool keeps_some = attempt.places().size() > 0 && attempt.places_end < attempt.range.end;
+    if (topic.has_ended() || !keeps_some) continue;
     pb::NarrowedTask& narrowed = *request_.add_narrowed();
     attempt.WriteTo(*narrowed.mutable_id());
     narrowed.set_end(attempt.places_end);

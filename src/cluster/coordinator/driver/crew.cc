@@ -10,10 +10,6 @@ namespace {
 
 // Doing without a late machine may cost a job this part of the time that it has waited for it.
 constexpr int kWaitForEachRest = 4;
-constexpr int kRestGrowthsMax = 2;
-
-// Pulls end in bunches, so even a slow task seems to keep up with the waves for a moment.
-constexpr Duration kKeepingUpMin = 2s;
 
 // Workers that are late together are on a slow machine, which would also be slow to serve their
 // runs. Those would otherwise be moved only after they have held up every puller.
@@ -64,19 +60,9 @@ Late Crew::LateWith(WorkerId worker) const {
   return late != late_.end() ? late->second.with : Late::kNothing;
 }
 
-Late Crew::LateAsSource(WorkerId worker) const {
-  const auto late = late_.find(worker);
-  return late != late_.end() && !late->second.recovers ? late->second.with : Late::kNothing;
-}
-
 Duration Crew::LateFor(WorkerId worker) const {
   const auto late = late_.find(worker);
   return late != late_.end() ? fleet_.host.Now() - late->second.since : 0s;
-}
-
-bool Crew::HasRelapsed(WorkerId worker) const {
-  const WorkerState* const state = Find(worker);
-  return state != nullptr && state->times_late > (late_.contains(worker) ? 1 : 0);
 }
 
 std::tuple<Late, double> Crew::Rank(WorkerId worker) const {
@@ -142,12 +128,6 @@ bool Crew::IsEligible(WorkerId worker) {
          (all_late_ || !late_.contains(worker));
 }
 
-bool Crew::HasLateNeighbour(const Member& worker) const {
-  return std::ranges::any_of(late_, [&](const auto& late) {
-    return fleet_.roster.Find(late.first)->machine() == worker.machine();
-  });
-}
-
 void Crew::NoteFailure(WorkerId worker, std::string_view why) {
   if (!failed_.emplace(worker, fleet_.host.Now()).second) return;
   ++generation_;
@@ -160,10 +140,8 @@ Duration Crew::LongestWaitForNew(const Verdicts& verdicts) const {
   for (const auto [worker, with] : verdicts) {
     const WorkerState* const state = Find(worker);
     if (state == nullptr || with <= LateWith(worker)) continue;
-    for (size_t kind = 0; kind < state->tasks.size(); ++kind) {
-      if (state->tasks.at(kind) == 0 || (in_waves_ && kind == pb::TaskId::ORDER)) continue;
-      longest = std::max(longest, fleet_.host.Now() - state->owes_since.at(kind));
-    }
+    if (state->tasks[pb::TaskId::PARTITION] == 0) continue;
+    longest = std::max(longest, fleet_.host.Now() - state->owes_since[pb::TaskId::PARTITION]);
   }
   return longest;
 }
@@ -175,14 +153,6 @@ bool Crew::HasDeliveredSince(WorkerId worker, Instant since) const {
 
 // Of those that are no longer `found` late.
 void Crew::LiftVerdicts(const Verdicts& found, Instant now) {
-  for (auto& [worker, late] : late_) {
-    late.recovers = late.with == Late::kWaves && !found.contains(worker) &&
-                    now - late.since > kKeepingUpMin && !HasRelapsed(worker);
-    if (!late.is_behind || late.with != Late::kSigns || found.contains(worker)) continue;
-    late.with = Late::kWaves;
-    late.until = std::max(late.until, now + kRestAfterFailure);
-    ++generation_;
-  }
   generation_ += std::erase_if(late_, [&](const auto& one) {
     const auto& [worker, late] = one;
     return !found.contains(worker) && (now >= late.until || late.with == Late::kSigns ||
@@ -201,30 +171,15 @@ void Crew::Review(const Verdicts& verdicts) {
   generation_ += std::erase_if(
       failed_, [&](const auto& failure) { return now - failure.second >= kRestAfterFailure; });
   LiftVerdicts(found, now);
-  const auto rest_for = [this](Duration wait) {
-    return wait * fleet_.roster.MachinesUsable() / kWaitForEachRest;
-  };
-  const Duration rest = rest_for(LongestWaitForNew(found));
+  const Duration rest =
+      LongestWaitForNew(found) * fleet_.roster.MachinesUsable() / kWaitForEachRest;
   for (const auto [worker, with] : found) {
-    const auto [entry, is_new] = late_.try_emplace(worker, Late::kNothing, now, now, now);
-    Lateness& late = entry->second;
+    Lateness& late = late_.try_emplace(worker, Late::kNothing, now, now + rest).first->second;
     late.judged = now;
-    // All workers stand still for each new try of a slow one, so those become rare.
-    int& times = states_[worker].times_late;
-    if (is_new && in_waves_ && with != Late::kSigns) ++times;
-    const int growth = 1 << (2 * std::clamp(times - 1, 0, kRestGrowthsMax));
-    const bool is_relapse = times > 1 && with <= Late::kPulls;
-    if (is_new) late.until = now + (growth * (is_relapse ? std::max(rest, rest_for(1s)) : rest));
-    late.is_behind |= with == Late::kWaves;
-    // If it keeps up after all, it loses nothing by not being waited for.
-    if (with == Late::kWaves) {
-      const Duration stay = late.with < with ? growth * kRestAfterFailure : kKeepingUpMin;
-      late.until = std::max(late.until, now + stay);
-    }
     Late& known = late.with;
     if (with != known) ++generation_;
     if (with <= std::exchange(known, with) || fleet_.roster.Find(worker)->suspect) continue;
-    constexpr std::array kWhat{"", "its tasks", "its runs", "the waves", "a sign of life"};
+    constexpr std::array kWhat{"", "its tasks", "its runs", "a sign of life"};
     fleet_.host.Log("worker_late", "job {:016x}: {} is late with {}", job_,
                     fleet_.roster.Find(worker)->name(), kWhat.at(static_cast<size_t>(with)));
   }

@@ -31,7 +31,6 @@ struct WorkerState {
   std::optional<Instant> answered;
   bool given_runs = false;
   uint64_t unsent_bytes = 0;  // As it last answered. See TaskStatuses.
-  int times_late = 0;         // In waves.
 };
 
 class Crew {
@@ -42,7 +41,6 @@ class Crew {
       : fleet_(fleet),
         job_(job),
         began_crowded_(sizing.crowded),
-        in_waves_(sizing.waves_open > 0),
         memory_bytes_(sizing.memory.total_bytes),
         room_(fleet) {}
 
@@ -54,9 +52,13 @@ class Crew {
   // Whether other jobs use the workers too.
   [[nodiscard]] bool crowded() const { return began_crowded_ || fleet_.scheduler.crowded(); }
 
+  // The share of a task's wait for memory that is held against its worker. The wait is other
+  // jobs' doing, and counts only so that a line that never moves is noticed.
+  [[nodiscard]] double WaitShare() const { return crowded() ? 1.0 / 16 : 0.5; }
+
   // What all of the job's waits grow by, because most workers stall or are slow.
-  [[nodiscard]] Duration slack() const { return std::max(fleet_.slack(), own_slack_); }
-  void set_own_slack(Duration slack) { own_slack_ = slack; }
+  [[nodiscard]] Duration slack() const { return std::max(fleet_.slack(), 2 * (usual_stall_ - 1s)); }
+  void set_usual_stall(Duration stall) { usual_stall_ = stall; }
 
   // Those that the job does without for their broken links.
   [[nodiscard]] const std::set<WorkerId>& cut_off() const { return cut_off_; }
@@ -76,12 +78,7 @@ class Crew {
   [[nodiscard]] Late LateWith(WorkerId worker) const;
   [[nodiscard]] Duration LateFor(WorkerId worker) const;
 
-  // A worker that recovers makes runs again at once, or it would have more to pull than the others.
-  // Not after a relapse: it may keep up only because it makes none.
-  [[nodiscard]] Late LateAsSource(WorkerId worker) const;
-
-  // For one that is found late in waves: whether it had been before, and was on time in between.
-  [[nodiscard]] bool HasRelapsed(WorkerId worker) const;
+  [[nodiscard]] Late LateAsSource(WorkerId worker) const { return LateWith(worker); }
 
   // If not, no worker is late or failing, and none had changed at the last review.
   [[nodiscard]] bool troubled() const { return changed_ || !late_.empty() || !failed_.empty(); }
@@ -103,9 +100,6 @@ class Crew {
 
   // Whether it is, or would be if its host had more cores.
   [[nodiscard]] bool IsEligible(WorkerId worker);
-
-  // Whether a worker on its machine is late. They share a link, and often a disk and cores.
-  [[nodiscard]] bool HasLateNeighbour(const Member& worker) const;
 
   // The worker is left alone for a moment.
   void NoteFailure(WorkerId worker, std::string_view why);
@@ -130,10 +124,8 @@ class Crew {
   struct Lateness {
     Late with;
     Instant since;
-    Instant until;           // At least.
-    Instant judged;          // When it was last found so.
-    bool is_behind = false;  // With the waves. A silence in between does not end that.
-    bool recovers = false;   // It is, but keeps up with them just now.
+    Instant until;   // At least.
+    Instant judged;  // When it was last found so.
   };
 
   void LiftVerdicts(const Verdicts& found, Instant now);
@@ -146,10 +138,9 @@ class Crew {
   Fleet fleet_;
   JobId job_;
   bool began_crowded_;
-  bool in_waves_;          // Order tasks then last as long as the job.
   uint64_t memory_bytes_;  // At first, of the smallest worker when the job was planned.
   JobRoom room_;
-  Duration own_slack_{};
+  Duration usual_stall_{};
   std::set<WorkerId> cut_off_;
   std::unordered_map<WorkerId, WorkerState> states_;
   std::map<WorkerId, Lateness> late_;

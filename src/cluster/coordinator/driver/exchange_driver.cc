@@ -24,11 +24,6 @@ double SegmentBytesForEachCell(const JobBlocks& slots, const pb::ExchangeJob& jo
   return static_cast<double>(bytes) / job.cells();
 }
 
-// Longer than any worker should take for its first result: a second, and a poor disk's time.
-Duration FirstGuess(const Sizing& sizing) {
-  return 1s + (1s * std::min(sizing.share_bytes, 256 * kMiB) / (4 * kMiB));
-}
-
 }  // namespace
 
 ExchangeDriver::ExchangeDriver(Fleet fleet, Plan& plan, SegmentGoal goal,
@@ -45,8 +40,7 @@ ExchangeDriver::ExchangeDriver(Fleet fleet, Plan& plan, SegmentGoal goal,
       // Waits for users' files say little of the workers, and one team's mount must not mark them
       // for all. Nor must a rebuild, whose tasks are too short to compare.
       lateness_(fleet, crew_, FirstGuess(plan.sizing),
-                plan.slots.all_stored() && job_.wanted().empty(), job_.waves().count(),
-                plan.sizing.waves_open),
+                plan.slots.all_stored() && job_.wanted().empty(), job_.has_waves()),
       began_(fleet.host.Now()),
       keep_alive_(fleet.host) {
   for (const auto& [worker, found] : surveys) runs_.Adopt(*worker, found);
@@ -61,9 +55,9 @@ Task<std::vector<pb::Segment>> ExchangeDriver::Run(ShuffleProgress& progress) {
     GiveWayUnlessInputIsNear(progress);
     co_await WaitAtMost(fleet_.host, news_, runs_.has_more() ? 1ms : wait);
   }
-  if (const double again = segments_.attempts_per_cell() - 1; again > 0) {
+  if (const double moved = segments_.share_moved(); moved > 0) {
     fleet_.host.Log("second_attempts", "job {:016x}: at {:.1f}% of its cells", job_.id(),
-                    100 * again);
+                    100 * moved);
   }
   std::vector<pb::Segment> segments;
   co_await OffloadIfMany(fleet_.host, segments_.size(), [&] { segments = segments_.segments(); });
@@ -141,8 +135,9 @@ Duration ExchangeDriver::ReviewInterval() const {
 
 void ExchangeDriver::Review() {
   reviewed_ = fleet_.host.Now();
-  const bool waits_for_seats = segments_.waiting() && !crew_.room().refusing();
-  crew_.Review(lateness_.Judge(attempts_.UnderWay(), !runs_.complete(), waits_for_seats));
+  const std::set<WorkerId> stragglers = segments_.Measure(!runs_.complete());
+  crew_.set_usual_stall(std::max(segments_.speeds().usual_stall(), lateness_.usual_stall()));
+  crew_.Review(lateness_.Judge(attempts_.UnderWay(), stragglers));
   runs_.Review();
   segments_.Review();
   // Order tasks must not keep other jobs out while a block is out of reach, or its run has no room.

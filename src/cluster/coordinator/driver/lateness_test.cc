@@ -21,7 +21,7 @@ class LateRuns : public testing::Test {
   // The other workers wait for the source, until a job of one wave finds it late.
   void HoldUpAJob(bool crowded) {
     Crew crew(cluster_.fleet(), JobId(1), {.crowded = crowded});
-    Lateness lateness(cluster_.fleet(), crew, 1h, /*keeps_score=*/true, 0, 0);
+    Lateness lateness(cluster_.fleet(), crew, 1h, /*keeps_score=*/true, /*in_waves=*/false);
     const Instant now = cluster_.host->Now();
     std::vector<Attempt> pullers(kWorkers - 1);
     std::vector<const Attempt*> under_way;
@@ -32,7 +32,7 @@ class LateRuns : public testing::Test {
       puller.status.add_stuck_on(kSource);
       crew[puller.worker].owes_since.fill(now);
     }
-    while (!lateness.Judge(under_way, false, false).contains(kSource)) {
+    while (!lateness.Judge(under_way, {}).contains(kSource)) {
       cluster_.host->Run(cluster_.host->Sleep(1ms));
     }
   }

@@ -1,12 +1,15 @@
 #include "cluster/coordinator/driver/segment_planner.h"
 
 #include <algorithm>
+#include <cmath>
+#include <map>
+#include <numeric>
+#include <ranges>
 #include <utility>
 
 #include "cluster/protocol/task_memory.h"
 #include "cluster/protocol/timing.h"
 #include "cluster/protocol/waves.h"
-#include "cluster/store/remote_blobs.h"
 
 namespace eshuf {
 namespace {
@@ -17,10 +20,24 @@ constexpr TaskKind kOrder = pb::TaskId::ORDER;
 // would.
 constexpr Duration kStartPatience = 1s;
 
-// The first entry that has a cell from `cell` on.
-auto FirstFrom(auto& by_range, uint32_t cell) {
-  const auto next = by_range.lower_bound({.begin = cell, .end = 0});
-  return next != by_range.begin() && std::prev(next)->first.end > cell ? std::prev(next) : next;
+// A split must gain this share of the whole job's time, and as much more as splits have wasted. So
+// they become rare before their waste can keep a job from ending.
+constexpr double kGainMin = 0.03;
+
+// Reading all waves again for a few places takes about this share of the whole job's time.
+constexpr double kRescanShare = 0.2;
+
+// A worker keeps two descriptors open for each segment that it is making.
+constexpr uint64_t kSharesMax = 3;
+
+// A task of one wave sorts and writes only after its pulls. In waves, the pulls of one wave end in
+// bunches.
+Speeds::Work WorkOf(const pb::ExchangeJob& job, const Sizing& sizing) {
+  const double share = 1.0 * job.cells() / sizing.workers_on_time;
+  return {.visible_share = job.has_waves() ? 1 : 0.5,
+          .step = job.has_waves() ? share / job.waves().count() / 2 : 0,
+          .speed_guess = share / Seconds(FirstGuess(sizing)),
+          .stall_guess = FirstGuess(sizing)};
 }
 
 }  // namespace
@@ -32,182 +49,325 @@ SegmentPlanner::SegmentPlanner(Fleet fleet, Crew& crew, Attempts& attempts, cons
       crew_(&crew),
       attempts_(&attempts),
       job_(&job),
-      places_(DealOf(job), job.cells()),
       sizing_(sizing),
       goal_(std::move(goal)),
       cell_bytes_(cell_bytes),
-      fewest_workers_(crew.Eligible().size()) {
+      made_(job, std::bind_front(&SegmentPlanner::CountsAsHolder, this)),
+      speeds_(WorkOf(job, sizing)) {
+  for (const CellRange range : goal_.ranges) {
+    cells_wanted_ += range.size();
+    task_cells_ = std::max(task_cells_, range.size());
+  }
   bid_.team = job.team();
   bid_.priority = fleet.host.priority();
   bid_.tasks_at_once = sizing.order_tasks_at_once;
-  if (!goal_.ranges.empty()) {
-    bid_.task_bytes = static_cast<uint64_t>(cell_bytes * goal_.ranges.front().size());
-  }
+  bid_.task_bytes = static_cast<uint64_t>(cell_bytes * task_cells_);
   bid_.offer = std::bind_front(&SegmentPlanner::TakeOffer, this);
   fleet.scheduler.Add(bid_);
+  Adopt(surveys);
+}
+
+// An earlier driver may have died in mid-split. Heirs begin after their donors, so they are taken
+// first, and each task keeps its places up to the next that has an owner or a segment.
+void SegmentPlanner::Adopt(const std::vector<WorkerSurvey>& surveys) {
   RangeSet<CellRange> covered;
+  std::vector<AttemptId> running;
   for (const auto& [worker, found] : surveys) {
     for (const pb::Segment& segment : found.segments()) {
-      const std::optional<CellRange> range = places_.PlacesOf(CellsOf(segment));
+      const std::optional<CellRange> range = made_.PlacesOf(segment);
       if (range && covered.Add(*range)) Accept(*range, segment, worker->id());
       AddHolder(segment, worker->id());
     }
-  }
-  for (const auto& [worker, found] : surveys) {
     for (const pb::TaskId& task : found.running()) {
-      if (task.kind() == kOrder && covered.Add(CellsOf(task))) {
-        Start(OrderOn(worker->id(), CellsOf(task)));
-      }
+      if (task.kind() == kOrder) running.push_back(OrderOn(worker->id(), CellsOf(task)));
     }
   }
+  std::ranges::sort(running, {}, [](const AttemptId& task) {
+    return std::pair(-int64_t{task.range.begin}, task.range.end);
+  });
+  for (const AttemptId& task : running) {
+    const std::vector<CellRange> gaps = covered.Gaps(task.cells());
+    if (gaps.empty() || gaps.front().begin != task.range.begin) continue;
+    const uint32_t end = gaps.front().end;
+    const bool narrows =
+        job_->has_waves() && std::ranges::count(UnitsOf(task.cells()), end, &CellRange::begin) > 0;
+    if (end < task.range.end && !narrows) continue;
+    covered.Add(gaps.front());
+    Start(task);
+    if (narrows) attempts_->Narrow(task, end);
+  }
   for (const CellRange range : goal_.ranges) {
-    cells_wanted_ += range.size();
     for (const CellRange gap : covered.Gaps(range)) waiting_.push_back(gap);
   }
 }
 
-bool SegmentPlanner::IsHeld(const Made& made) const {
-  return std::ranges::any_of(made.holders, [this](WorkerId worker) {
-    return crew_->Reachable(worker) && crew_->LateWith(worker) != Late::kSigns;
-  });
+// A holder that is silent for a moment is waited for as long as doing without it would take.
+bool SegmentPlanner::CountsAsHolder(WorkerId worker) const {
+  return crew_->Reachable(worker) && (crew_->LateWith(worker) != Late::kSigns ||
+                                      Seconds(crew_->LateFor(worker)) < RescanSeconds());
 }
 
-bool SegmentPlanner::IsMade(CellRange range) const {
-  for (auto made = FirstFrom(made_, range.begin); range.begin < range.end; ++made) {
-    if (made == made_.end() || made->first.begin > range.begin || !IsHeld(made->second)) {
-      return false;
-    }
-    range.begin = made->first.end;
-  }
-  return true;
-}
-
-std::vector<CellRange> SegmentPlanner::PartsOf(CellRange range) const {
-  const uint32_t cells = job_->cells();
-  if (job_->has_waves()) return CutEvenly(range, cells, job_->waves().second_tasks());
-  return CutEvenly(range, cells, cuts_ ? cells : 1);
-}
-
-// In waves a second attempt makes several segments, which were all on one worker.
-void SegmentPlanner::Doubt(CellRange segment) {
-  if (const uint64_t tasks = job_->waves().second_tasks(); tasks > 0) {
-    const auto tasks_before = [&](uint64_t cell) { return DivideUp(cell * tasks, job_->cells()); };
-    segment.begin = ShareStart(job_->cells(), tasks_before(segment.begin + 1) - 1, tasks);
-    segment.end = ShareStart(job_->cells(), tasks_before(segment.end), tasks);
-  }
-  in_doubt_.insert(segment);
-}
-
-// It takes the place of the segments that it overlaps.
 void SegmentPlanner::Accept(CellRange range, pb::Segment segment, WorkerId holder) {
-  if (IsMade(range)) return;
-  for (auto old = FirstFrom(made_, range.begin);
-       old != made_.end() && old->first.begin < range.end;) {
-    Forget((old++)->first);
-  }
-  segment.mutable_blob()->clear_holders();
-  made_[range] = {
-      .holders = {holder}, .mark = MarkOf(segment.blob()), .segment = segment.SerializeAsString()};
-  segment.mutable_blob()->add_holders(holder);
-  cells_made_ += range.size();
+  if (made_.Covers(range)) return;
+  for (const CellRange replaced : made_.Add(range, segment, holder)) open_.insert(replaced);
   if (goal_.on_made) goal_.on_made(segment);
 }
 
-void SegmentPlanner::AddHolder(const pb::Segment& segment, WorkerId holder) {
-  const auto made = made_.find(places_.PlacesOf(CellsOf(segment)).value_or(CellRange()));
-  if (made == made_.end() || made->second.mark != MarkOf(segment.blob())) return;
-  std::vector<WorkerId>& holders = made->second.holders;
-  if (std::ranges::count(holders, holder) == 0) holders.push_back(holder);
-}
-
 void SegmentPlanner::DropHolder(CellRange cells, WorkerId holder) {
-  const auto made = made_.find(places_.PlacesOf(cells).value_or(CellRange()));
-  if (made == made_.end()) return;
-  std::erase(made->second.holders, holder);
-  if (made->second.holders.empty()) Forget(made->first);
+  if (const std::optional<CellRange> lost = made_.DropHolder(cells, holder)) open_.insert(*lost);
 }
 
-void SegmentPlanner::Forget(CellRange range) {
-  if (made_.erase(range) == 0) return;
-  cells_made_ -= range.size();
-  Doubt(range);
-}
-
+// A task may deliver places that it had given up, and one that an earlier driver narrowed fewer
+// than it seemed to own.
 void SegmentPlanner::Ended(Attempt& attempt) {
-  if (attempt.failure) {
-    in_doubt_.insert(attempt.cells());
-  } else {
-    for (pb::Segment& segment : *attempt.status.mutable_segments()) {
-      const std::optional<CellRange> range = places_.PlacesOf(CellsOf(segment));
-      CHECK(range.has_value());
-      Accept(*range, std::move(segment), attempt.worker);
-    }
+  speeds_.NoteEnded(attempt);
+  for (pb::Segment& segment : *attempt.status.mutable_segments()) {
+    const std::optional<CellRange> range = made_.PlacesOf(segment);
+    CHECK(range.has_value());
+    if (!attempt.failure) Accept(*range, std::move(segment), attempt.worker);
   }
-  if (waiting_.empty() || attempt.failure) PlanSecondAttempts();
+  if (!made_.Covers(attempt.places())) open_.insert(attempt.places());
+  split_due_ |= attempt.failure || !unowned_.empty();
+  if (made_.cells() == cells_wanted_) Settle();
+}
+
+std::set<WorkerId> SegmentPlanner::Measure(bool runs_missing) {
+  capacity_ = 0;
+  for (const Member* worker : crew_->Eligible()) capacity_ += speeds_.Of(worker->id()).speed;
+  capacity_ = std::max(capacity_, speeds_.median());
+  double cells_left = cells_wanted_ - made_.cells();
+  std::set<WorkerId> stragglers;
+  for (const Attempt* attempt : attempts_->Orders()) {
+    cells_left -= speeds_.DoneBy(*attempt) * attempt->places().size();
+    if (attempt->places().size() == 0) stragglers.insert(attempt->worker);
+  }
+  cells_left = std::max(cells_left, 0.0);
+  horizon_ = cells_left / capacity_;
+  const Instant now = fleet_.host.Now();
+  if (most_done_ == 0 && attempts_->Orders().empty()) began_ = now;
+  if (const double done = 1 - (cells_left / cells_wanted_); done > most_done_) {
+    most_done_ = done;
+    lap_ = Seconds(now - began_) / done;
+  }
+  speeds_.Follow(attempts_->Orders(), {.now = now,
+                                       .horizon = std::max(horizon_, lap_ * (1 - most_done_)),
+                                       .memory = std::max(horizon_, lap_ / 3),
+                                       .slack = Seconds(fleet_.slack()),
+                                       .wait_share = crew_->WaitShare(),
+                                       .crowded = crew_->crowded(),
+                                       .excused = runs_missing && !job_->has_waves()});
+  // A stalled task in waves says nothing of its worker as a source, and its delay keeps heirs off.
+  if (job_->has_waves()) return {};
+  stragglers.insert(speeds_.stalled().begin(), speeds_.stalled().end());
+  return stragglers;
 }
 
 void SegmentPlanner::Review() {
-  any_may_be_free_ = true;
-  // Each part pulls from every source, which only idle workers can afford.
-  const bool are_busy = crew_->crowded() || fleet_.slack() > kLateMargin;
-  if (in_doubt_.empty() || cells_begun_ == 0)
-    cuts_ = goal_.may_split && !job_->has_waves() && !are_busy;
+  split_due_ = true;
   if (crew_->troubled()) {
-    SplitWaitingShare();
-    for (const Attempt* attempt : attempts_->Orders()) {
-      if (!IsOnTime(*attempt)) in_doubt_.insert(attempt->cells());
-    }
-    for (const auto& [range, made] : made_) {
-      if (!IsHeld(made)) Doubt(range);
+    for (const CellRange range : made_.Unheld()) open_.insert(range);
+  }
+  const std::vector<const Attempt*> orders(attempts_->Orders().begin(), attempts_->Orders().end());
+  for (const Attempt* attempt : orders) {
+    const uint32_t end = attempt->status.places_end();
+    if (attempt->places().size() == 0) {
+      if (attempt->waves_lacked > 0) attempts_->Cancel(*attempt);
+    } else if (MustHandOn(*attempt)) {
+      GiveUp(*attempt, attempt->range.begin);
+    } else if (end > attempt->range.begin && end < attempt->places_end) {
+      GiveUp(*attempt, end);
     }
   }
-  PlanSecondAttempts();
+  Settle();
 }
 
-bool SegmentPlanner::IsOnTime(const Attempt& attempt) const {
-  const Late too_late = attempt.follows_waves ? Late::kWaves : Late::kTasks;
-  return crew_->Reachable(attempt.worker) &&
-         (crew_->LateWith(attempt.worker) < too_late || crew_->IsEligible(attempt.worker));
-}
-
-bool SegmentPlanner::IsInDoubt(CellRange range) const {
-  return std::ranges::any_of(in_doubt_, [range](CellRange doubted) {
-    return doubted.begin <= range.begin && range.end <= doubted.end;
-  });
-}
-
-// Those behind an attempt at all their cells that is on time again.
-std::set<AttemptId> SegmentPlanner::Overtaken() const {
-  std::set<AttemptId> overtaken;
-  for (const CellRange range : in_doubt_) {
-    const std::vector<AttemptId> rivals = attempts_->Within(kOrder, AsTaskRange(range));
-    for (const AttemptId& whole : rivals) {
-      if (whole.cells() != range || !IsOnTime(attempts_->Get(whole))) continue;
-      for (const AttemptId& other : rivals) {
-        if (other.cells().end <= range.end &&
-            attempts_->Get(other).status.fraction() < attempts_->Get(whole).status.fraction()) {
-          overtaken.insert(other);
-        }
+// Cancels the tasks whose places are made, and lists the units that need a task.
+void SegmentPlanner::Settle() {
+  unowned_.clear();
+  if (open_.empty()) return;
+  RangeSet<CellRange> owned;
+  std::vector<AttemptId> needless;
+  for (const Attempt* attempt : attempts_->Orders()) {
+    if (made_.Covers(attempt->places().size() > 0 ? attempt->places() : attempt->cells())) {
+      needless.push_back(*attempt);
+    } else {
+      owned.Add(attempt->places());
+    }
+  }
+  for (const AttemptId& task : needless) attempts_->Cancel(task);
+  std::erase_if(open_, [this](CellRange range) { return made_.Covers(range); });
+  for (const CellRange range : open_) {
+    for (const CellRange gap : owned.Gaps(range)) {
+      for (const CellRange unit : UnitsOf(gap)) {
+        if (!made_.Covers(unit) && owned.Add(unit)) unowned_.push_back(unit);
       }
     }
   }
-  return overtaken;
+  std::ranges::sort(unowned_);
 }
 
-// Once those lack none, it is the turn of all others.
+// A task that keeps nothing goes on unless it needs waves, since it may yet end before its heirs.
+void SegmentPlanner::GiveUp(const Attempt& attempt, uint32_t end) {
+  open_.insert({.begin = end, .end = attempt.places_end});
+  cells_wasted_ += speeds_.DoneBy(attempt) * (attempt.places_end - end);
+  const bool needs_waves = job_->has_waves() && (!attempt.started || attempt.waves_lacked > 0);
+  if (end == attempt.range.begin && needs_waves) {
+    attempts_->Cancel(attempt);
+  } else {
+    attempts_->Narrow(attempt, end);
+  }
+}
+
+// Each task of one wave pulls from every source, which only idle workers can afford for a cell.
+bool SegmentPlanner::CutsRanges() const {
+  return job_->has_waves() ||
+         (goal_.may_split && !crew_->crowded() && fleet_.slack() <= kLateMargin);
+}
+
+double SegmentPlanner::UnitCells() const {
+  if (job_->has_waves()) return std::max(1.0 * job_->cells() / job_->waves().segments(), 1.0);
+  return CutsRanges() ? 1 : task_cells_;
+}
+
+std::vector<CellRange> SegmentPlanner::UnitsOf(CellRange range) const {
+  if (!CutsRanges()) return {range};
+  const uint32_t cells = job_->cells();
+  return CutEvenly(range, cells, job_->has_waves() ? job_->waves().segments() : cells);
+}
+
+// The time in which the receivers were idle was the senders', who have to read all waves again.
+double SegmentPlanner::RescanSeconds() const {
+  if (!job_->has_waves() || capacity_ == 0) return 0;
+  const double busy = cells_wanted_ / capacity_;
+  return (kRescanShare * busy) + (most_done_ * std::max(lap_ - busy, 0.0));
+}
+
+// For a worker that will not end its task, whatever its speed has been.
+bool SegmentPlanner::MustHandOn(const Attempt& attempt) const {
+  const Member& worker = *fleet_.roster.Find(attempt.worker);
+  if (crew_->IsEligible(attempt.worker)) return false;
+  const bool hangs = worker.stuck() && fleet_.host.Now() - attempt.gained > kTaskIdleMax;
+  const bool leaves = worker.duty == Duty::kLeaves && attempt.waves_lacked > 0;
+  return (hangs || leaves || crew_->cut_off().contains(attempt.worker)) &&
+         !crew_->Eligible().empty();
+}
+
+// A task in waves that waited for memory on its worker would need a lap of its own.
+uint32_t SegmentPlanner::RoomOf(const Member& worker, uint64_t memory_taken) const {
+  uint64_t units = 0;
+  if (job_->has_waves()) {
+    const uint64_t most = job_->waves().order_bytes_each_max();
+    const uint64_t tasks = std::max<uint64_t>(
+        (most - std::min(most, memory_taken)) / OrderBytesMin(), memory_taken == 0 ? 1 : 0);
+    // A task usually gets several neighbouring units.
+    const uint64_t share = DivideUp(job_->waves().segments(), sizing_.workers_on_time);
+    units = std::min(tasks * DivideUp(share, 4), kSharesMax * share);
+  } else {
+    const uint32_t most = sizing_.order_tasks_at_once + 2;
+    units = most - std::min(most, (*crew_)[worker.id()].tasks[kOrder]);
+  }
+  const auto unit_bytes = static_cast<uint64_t>(UnitCells() * cell_bytes_);
+  if (units == 0 || (!unowned_.empty() && !crew_->room().Has(worker.id(), unit_bytes))) return 0;
+  while (units > 0 &&
+         !fleet_.roster.disks().HasRoom(worker.id(), units * unit_bytes, DiskUse::kWork)) {
+    units /= 2;
+  }
+  return static_cast<uint32_t>(units);
+}
+
+SegmentPlanner::Survey SegmentPlanner::LookAhead() const {
+  const double unit = UnitCells();
+  const double lap =
+      std::max(cells_wanted_ / std::max(capacity_, speeds_.median()), lap_ * most_done_);
+  Survey survey{.workers = crew_->Eligible()};
+  const size_t eligible = survey.workers.size();
+  Outlook& outlook = survey.outlook;
+  outlook.units_unowned = unowned_.size();
+  outlook.end_min = horizon_;
+  outlook.rescan = RescanSeconds();
+  outlook.gain_min = Seconds(kLateMargin + speeds_.usual_stall()) +
+                     (lap * (kGainMin + (cells_wasted_ / cells_wanted_)));
+  boost::unordered_flat_map<uint64_t, size_t> indexes(eligible);
+  for (const Member* worker : survey.workers) indexes.emplace(worker->id(), indexes.size());
+  std::vector<uint64_t>& memory_taken = survey.memory_taken;
+  memory_taken.resize(eligible);
+  for (const Attempt* attempt : attempts_->Orders()) {
+    const auto [entry, is_new] = indexes.emplace(attempt->worker, indexes.size());
+    if (is_new) survey.workers.push_back(fleet_.roster.Find(attempt->worker));
+    if (entry->second < eligible && job_->has_waves()) {
+      memory_taken[entry->second] +=
+          OrderTaskBytes(*job_, attempt->range.size(), sizing_.memory,
+                         attempt->extra ? memory_taken[entry->second] : 0);
+    }
+    if (attempt->places().size() == 0 || attempt->status.done()) continue;
+    survey.tasks.push_back(attempt);
+    const double units = std::max(std::round(attempt->places().size() / unit), 1.0);
+    outlook.tasks.push_back({.worker = entry->second,
+                             .units = static_cast<uint32_t>(units),
+                             .done = speeds_.DoneBy(*attempt),
+                             .narrows = job_->has_waves()});
+  }
+  for (size_t index = 0; const Member* worker : survey.workers) {
+    const auto [speed, speed_max, delay] = speeds_.Of(worker->id());
+    outlook.workers.push_back(
+        {.speed = speed / unit,
+         .speed_max = speed_max / unit,
+         .delay = delay,
+         .room = index < eligible ? RoomOf(*worker, memory_taken[index]) : 0});
+    ++index;
+  }
+  return survey;
+}
+
+// Neighbouring units go to one heir as one task, since each task makes pulls of its own.
+void SegmentPlanner::Split() {
+  if (attempts_->Orders().empty() && open_.empty()) return;
+  Settle();
+  Survey survey = LookAhead();
+  const Splits splits = PlanSplits(survey.outlook);
+  for (size_t index = 0; const Attempt* task : survey.tasks) {
+    const uint32_t kept = splits.kept[index];
+    if (kept == survey.outlook.tasks[index++].units) continue;
+    const std::vector<CellRange> units = UnitsOf(task->places());
+    if (kept >= units.size()) continue;
+    fleet_.host.Log("task_split", "job {:016x}: {} gives up {} of {} cells, at {:.0f}%", job_->id(),
+                    fleet_.roster.Find(task->worker)->name(), task->places_end - units[kept].begin,
+                    task->places().size(), 100 * speeds_.DoneBy(*task));
+    GiveUp(*task, units[kept].begin);
+  }
+  if (std::ranges::max(splits.taken) == 0) return;
+  Settle();
+  auto next = unowned_.begin();
+  for (size_t index = 0; index < splits.taken.size(); ++index) {
+    const auto last = next + std::min<ptrdiff_t>(splits.taken[index], unowned_.end() - next);
+    while (next != last) {
+      CellRange range = *next++;
+      while (CutsRanges() && next != last && next->begin == range.end &&
+             next->end - range.begin <= task_cells_) {
+        range.end = (next++)->end;
+      }
+      uint64_t& memory_taken = survey.memory_taken[index];
+      const Member& heir = *survey.workers[index];
+      if (RoomOf(heir, memory_taken) == 0 || !Give(range, heir)) continue;
+      memory_taken += OrderTaskBytes(*job_, range.size(), sizing_.memory, memory_taken);
+      cells_moved_ += range.size();
+    }
+  }
+  Settle();
+}
+
+// Once the tasks that are worth waiting for lack none, it is the turn of all others.
 std::vector<uint8_t> SegmentPlanner::WavesNeeded() const {
   const auto is_new = [now = fleet_.host.Now() - crew_->slack()](const Attempt& attempt) {
-    return now - attempt.begun < (attempt.extra ? kLateMargin : kStartPatience);
+    return now - attempt.begun < kStartPatience;
   };
-  const std::set<AttemptId> overtaken = Overtaken();
   std::vector<uint8_t> by_best(job_->waves().count());
   std::vector<uint8_t> by_others(by_best.size());
   for (const Attempt* attempt : attempts_->Orders()) {
-    if (attempt->status.done() || !crew_->Reachable(attempt->worker)) continue;
+    if (attempt->status.done() || attempt->places().size() == 0) continue;
     const auto& lacks = attempt->status.lacks_wave();
     const bool has_begun = std::cmp_equal(lacks.size(), by_best.size());
-    const bool is_best =
-        (has_begun || is_new(*attempt)) && IsOnTime(*attempt) && !overtaken.contains(*attempt);
+    const bool is_best = (has_begun || is_new(*attempt)) && crew_->Answers(attempt->worker);
     std::vector<uint8_t>& needed = is_best ? by_best : by_others;
     if (has_begun) {
       std::ranges::transform(needed, lacks, needed.begin(), std::bit_or());
@@ -223,98 +383,34 @@ std::vector<CellRange> SegmentPlanner::PlacesLacking(uint32_t wave) const {
   for (const Attempt* attempt : attempts_->Orders()) {
     const auto& lacks = attempt->status.lacks_wave();
     const bool has_wave = std::cmp_less(wave, lacks.size()) && !lacks[static_cast<int>(wave)];
-    if (has_wave || attempt->status.done()) continue;
     const CellRange places = attempt->places();
+    if (has_wave || attempt->status.done() || places.size() == 0) continue;
     if (lacking.empty() || lacking.back().end < places.begin) lacking.push_back(places);
     lacking.back().end = std::max(lacking.back().end, places.end);
   }
   return lacking;
 }
 
-// It would only keep its worker's disk, link or cores busy, which the job may yet need.
-bool SegmentPlanner::IsLeftBehind(const Attempt& attempt) const {
-  if (crew_->LateWith(attempt.worker) != Late::kWaves || IsOnTime(attempt) ||
-      !fleet_.roster.Find(attempt.worker)->suspect) {
-    return false;
-  }
-  uint32_t reached = attempt.cells().begin;
-  for (const AttemptId& id : attempts_->Within(kOrder, attempt.range)) {
-    const Attempt& rival = attempts_->Get(id);
-    if (id.cells().begin <= reached && IsOnTime(rival) &&
-        rival.status.fraction() > attempt.status.fraction()) {
-      reached = std::max(reached, id.cells().end);
-    }
-  }
-  return reached >= attempt.cells().end;
-}
-
-// In waves, second attempts slow all workers for the rest of the lap. So those that have little to
-// lose end once the first keeps up again.
-void SegmentPlanner::CallOffIfRecovered(CellRange range) {
-  const std::vector<AttemptId> rivals = attempts_->Within(kOrder, AsTaskRange(range));
-  const auto whole = std::ranges::find_if(rivals, [&](const AttemptId& id) {
-    const Attempt& attempt = attempts_->Get(id);
-    return id.cells() == range && attempt.follows_waves && IsOnTime(attempt);
-  });
-  if (whole == rivals.end()) return;
-  const uint32_t lacked = attempts_->Get(*whole).waves_lacked;
-  for (const AttemptId& id : rivals) {
-    const bool is_part = id.cells().end <= range.end && id.cells() != range;
-    const double waves_had = attempts_->Get(id).status.fraction() * job_->waves().count();
-    if (is_part && 2 * waves_had < lacked) attempts_->Cancel(id);
-  }
-}
-
-void SegmentPlanner::PlanSecondAttempts() {
-  std::set<CellRange> needed;
-  std::erase_if(in_doubt_, [&](CellRange range) {
-    CallOffIfRecovered(range);
-    std::vector<AttemptId> rivals = attempts_->Within(kOrder, AsTaskRange(range));
-    std::erase_if(rivals, [&](const AttemptId& rival) {
-      const bool beaten = IsMade(rival.cells()) || IsLeftBehind(attempts_->Get(rival));
-      if (beaten) attempts_->Cancel(rival);
-      return beaten || !IsOnTime(attempts_->Get(rival));
-    });
-    for (const CellRange part : PartsOf(range)) {
-      const auto covers = [&](const AttemptId& rival) {
-        return rival.cells().begin <= part.begin && part.end <= rival.cells().end;
-      };
-      if (!IsMade(part) && std::ranges::none_of(rivals, covers)) needed.insert(part);
-    }
-    return IsMade(range);
-  });
-  any_may_be_free_ |= needed.size() > second_attempts_.size();
-  second_attempts_.assign(needed.begin(), needed.end());
-}
-
-// Whole tasks were counted out evenly. With a worker fewer, its share of them would make a last
-// round of their own, so that share is cut into cells.
-void SegmentPlanner::SplitWaitingShare() {
-  const size_t workers = crew_->Eligible().size();
-  if (!cuts_ || workers >= fewest_workers_ || workers == 0) return;
-  const size_t before = std::exchange(fewest_workers_, workers);
-  size_t left = std::min(DivideUp(waiting_.size() * (before - workers), before), workers);
-  for (; left > 0; --left) {
-    in_doubt_.insert(waiting_.back());
-    waiting_.pop_back();
-  }
-}
-
 void SegmentPlanner::RecallAll() {
-  for (const AttemptId attempt : attempts_->Within(kOrder, {.begin = 0, .end = UINT32_MAX})) {
-    attempts_->Cancel(attempt);
-    if (attempt.cells().size() > 1 && !IsInDoubt(attempt.cells())) {
-      waiting_.push_front(attempt.cells());
+  for (const AttemptId task : attempts_->Within(kOrder, {.begin = 0, .end = UINT32_MAX})) {
+    const CellRange places = attempts_->Get(task).places();
+    attempts_->Cancel(task);
+    const auto overlaps = [places](CellRange open) {
+      return open.begin < places.end && places.begin < open.end;
+    };
+    if (places.size() == 0) continue;
+    if (std::ranges::any_of(open_, overlaps)) {
+      open_.insert(places);
     } else {
-      in_doubt_.insert(attempt.cells());
+      waiting_.push_front(places);
     }
   }
 }
 
 void SegmentPlanner::Dispatch(bool may_pull) {
-  const bool look_at_all = may_pull && std::exchange(any_may_be_free_, false);
+  const bool look_at_all = may_pull && std::exchange(split_due_, false);
   if (look_at_all && job_->has_waves()) GiveAllWaiting();
-  if (look_at_all) GiveAtOnce(second_attempts_);
+  if (look_at_all && !crew_->Eligible().empty()) Split();
   if (job_->has_waves()) return;
   bid_.tasks_waiting = may_pull ? waiting_.size() : 0;
   bid_.workers = crew_->Eligible().size();
@@ -322,84 +418,37 @@ void SegmentPlanner::Dispatch(bool may_pull) {
   fleet_.scheduler.Fill(needs_seats ? crew_->Eligible() : std::span<const Member* const>());
 }
 
-// The shares of workers that are missing or full are cut up among the others.
+// The shares of workers that are missing or full are split among the others.
 void SegmentPlanner::GiveAllWaiting() {
   if (waiting_.empty()) return;
   // In rounds, since neighbouring tasks make neighbouring segments.
   for (uint32_t round = 0; round < sizing_.order_tasks_at_once; ++round) {
     for (const Member* worker : crew_->Eligible()) {
-      if ((*crew_)[worker->id()].tasks[kOrder] <= round) Give(waiting_, *worker);
+      if ((*crew_)[worker->id()].tasks[kOrder] <= round) GiveWaiting(*worker);
     }
   }
-  for (const CellRange range : std::exchange(waiting_, {})) {
-    for (const CellRange part : PartsOf(range)) waiting_.push_back(part);
-  }
-  GiveAtOnce(waiting_);
+  for (const CellRange range : std::exchange(waiting_, {})) open_.insert(range);
+  Settle();
 }
 
 bool SegmentPlanner::TakeOffer(const Member& worker) {
-  const bool taken = crew_->IsSeated(worker.id()) && Give(waiting_, worker);
+  const bool taken = crew_->IsSeated(worker.id()) && GiveWaiting(worker);
   bid_.tasks_waiting = waiting_.size();
   return taken;
 }
 
-// They wait for no seat, or they would end last. Workers with the fewest of the job's tasks go
-// first.
-void SegmentPlanner::GiveAtOnce(std::deque<CellRange>& ranges) {
-  if (ranges.empty()) return;
-  std::vector<const Member*> workers = crew_->Eligible();
-  const auto has_late_neighbour = [this](const Member* one) {
-    return crew_->HasLateNeighbour(*one);
-  };
-  if (!std::ranges::all_of(workers, has_late_neighbour)) std::erase_if(workers, has_late_neighbour);
-  if (job_->has_waves()) {
-    GiveWhereMemoryIs(ranges, workers);
-    return;
-  }
-  std::multimap<uint32_t, const Member*> by_load;
-  for (const Member* worker : workers) {
-    by_load.emplace(fleet_.scheduler.LoadOf(worker->id(), bid_.priority), worker);
-  }
-  const uint32_t tasks_max = sizing_.order_tasks_at_once + 1;
-  for (uint32_t tasks = 0, most = 0; tasks <= std::min(most, tasks_max); ++tasks) {
-    for (const auto& [load, worker] : by_load) {
-      const uint32_t& has = (*crew_)[worker->id()].tasks[kOrder];
-      if (has == tasks) Give(ranges, *worker);
-      most = std::max(most, has);
-    }
-  }
+bool SegmentPlanner::GiveWaiting(const Member& worker) {
+  if (waiting_.empty() || !Give(waiting_.front(), worker)) return false;
+  waiting_.pop_front();
+  return true;
 }
 
-// A task that waited on its worker would need a lap of its own, whoever else became free meanwhile.
-void SegmentPlanner::GiveWhereMemoryIs(std::deque<CellRange>& ranges,
-                                       std::span<const Member* const> workers) {
-  const auto bytes_for = [this](CellRange range) {
-    return OrderTaskBytes(*job_, range.size(), sizing_.memory);
-  };
-  std::map<WorkerId, uint64_t> taken;
-  for (const Attempt* attempt : attempts_->Orders()) {
-    taken[attempt->worker] += bytes_for(attempt->cells());
-  }
-  std::multimap<uint64_t, const Member*> by_taken;
-  for (const Member* worker : workers) by_taken.emplace(taken[worker->id()], worker);
-  while (!ranges.empty() && !by_taken.empty()) {
-    auto least = by_taken.extract(by_taken.begin());
-    const bool is_idle = least.key() == 0;
-    least.key() += bytes_for(ranges.front());
-    const bool fits = is_idle || least.key() <= job_->waves().order_bytes_each_max();
-    if (fits && Give(ranges, *least.mapped())) by_taken.insert(std::move(least));
-  }
-}
-
-bool SegmentPlanner::Give(std::deque<CellRange>& ranges, const Member& worker) {
-  if (ranges.empty()) return false;
-  const AttemptId attempt = OrderOn(worker.id(), ranges.front());
-  const auto bytes = static_cast<uint64_t>(cell_bytes_ * attempt.cells().size());
+bool SegmentPlanner::Give(CellRange range, const Member& worker) {
+  const AttemptId attempt = OrderOn(worker.id(), range);
+  const auto bytes = static_cast<uint64_t>(cell_bytes_ * range.size());
   if (attempts_->Has(attempt) || !crew_->room().Has(attempt.worker, bytes)) return false;
   crew_->room().Take(attempt.worker, bytes);
   Start(attempt);
-  cells_begun_ += attempt.cells().size();
-  ranges.pop_front();
   return true;
 }
 
@@ -410,24 +459,11 @@ void SegmentPlanner::Start(AttemptId attempt) {
 }
 
 double SegmentPlanner::fraction() const {
-  double cells = cells_made_;
+  double cells = made_.cells();
   for (const Attempt* attempt : attempts_->Orders()) {
-    if (!in_doubt_.contains(attempt->cells())) {
-      cells += attempt->status.fraction() * attempt->cells().size();
-    }
+    cells += attempt->status.fraction() * attempt->places().size();
   }
   return std::min(cells / std::max(cells_wanted_, 1U), 1.0);
-}
-
-std::vector<pb::Segment> SegmentPlanner::segments() const {
-  std::vector<pb::Segment> segments;
-  segments.reserve(made_.size());
-  for (const auto& [range, made] : made_) {
-    CHECK(segments.emplace_back().ParseFromString(made.segment));
-    for (const WorkerId holder : made.holders) segments.back().mutable_blob()->add_holders(holder);
-  }
-  std::ranges::sort(segments, {}, &pb::Segment::begin);
-  return segments;
 }
 
 }  // namespace eshuf

@@ -1,29 +1,27 @@
 // Sees to it that every wanted cell is in exactly one segment, on a worker that answers.
 //
-// Each range is given out once, when the scheduler offers a seat, or in waves all at once. If its
-// worker is late, or fails, the range is in doubt, and gets a second attempt on a worker that has
-// little to do. A job that is alone or in waves shares that among several workers. Whichever result
-// comes first is kept, and the other attempts are cancelled.
+// Each range is given out once, when the scheduler offers a seat, or in waves all at once. From
+// then on a place has at most one task that owns it. Places change hands only by a split
+// (splits.h), which also deals out those whose owner or holder is gone.
 //
 // Its ranges are of places (shuffle/deal.h), where nothing else is said.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <functional>
-#include <map>
 #include <set>
 #include <span>
-#include <string>
 #include <vector>
 
 #include "cluster/coordinator/driver/attempts.h"
 #include "cluster/coordinator/driver/crew.h"
+#include "cluster/coordinator/driver/made_segments.h"
 #include "cluster/coordinator/driver/plan.h"
 #include "cluster/coordinator/driver/sizing.h"
+#include "cluster/coordinator/driver/speeds.h"
+#include "cluster/coordinator/driver/splits.h"
 #include "cluster/protocol/ids.h"
-#include "shuffle/deal.h"
 
 namespace eshuf {
 
@@ -35,6 +33,11 @@ struct SegmentGoal {
   std::function<void(const pb::Segment&)> on_made;
 };
 
+// Longer than any worker should take for its first result: a second, and a poor disk's time.
+inline Duration FirstGuess(const Sizing& sizing) {
+  return 1s + (1s * std::min(sizing.share_bytes, 256 * kMiB) / (4 * kMiB));
+}
+
 class SegmentPlanner {
  public:
   // Keeps the segments, and the tasks under way, that the surveys show.
@@ -45,7 +48,10 @@ class SegmentPlanner {
   void Dispatch(bool may_pull);
   void Ended(Attempt& attempt);
 
-  // Finds the ranges that are in doubt.
+  // Measures the workers' speeds, and returns the workers that should get no more tasks.
+  std::set<WorkerId> Measure(bool runs_missing);
+
+  // Finds the places that have lost their owner or their holder.
   void Review();
 
   // A flag for each wave that is lacked by a task that is worth waiting for.
@@ -58,73 +64,77 @@ class SegmentPlanner {
   void RecallAll();
 
   // Notes a copy of a segment. A segment is made again only once all its holders are gone.
-  void AddHolder(const pb::Segment& segment, WorkerId holder);
+  void AddHolder(const pb::Segment& segment, WorkerId holder) { made_.AddHolder(segment, holder); }
 
   // For the cells of a segment that this holder does not give.
   void DropHolder(CellRange cells, WorkerId holder);
 
-  [[nodiscard]] bool complete() const { return cells_made_ == cells_wanted_ && in_doubt_.empty(); }
-  [[nodiscard]] bool waiting() const { return !waiting_.empty(); }  // For a seat.
-  [[nodiscard]] bool all_given() const { return waiting_.empty() && second_attempts_.empty(); }
+  [[nodiscard]] bool complete() const { return made_.cells() == cells_wanted_ && open_.empty(); }
+  [[nodiscard]] bool all_given() const { return waiting_.empty() && unowned_.empty(); }
   [[nodiscard]] double fraction() const;
+  [[nodiscard]] const Speeds& speeds() const { return speeds_; }
+  [[nodiscard]] double cell_bytes() const { return cell_bytes_; }
 
-  // How many attempts there have been for each cell.
-  [[nodiscard]] double attempts_per_cell() const {
-    return static_cast<double>(cells_begun_) / std::max(cells_wanted_, 1U);
-  }
-  [[nodiscard]] std::vector<pb::Segment> segments() const;  // In order.
+  // The share of the cells that has changed hands.
+  [[nodiscard]] double share_moved() const { return 1.0 * cells_moved_ / cells_wanted_; }
+  [[nodiscard]] std::vector<pb::Segment> segments() const { return made_.InOrder(); }
   [[nodiscard]] size_t size() const { return made_.size(); }
-  void ForgetAll() { made_.clear(); }  // Only to be destroyed more quickly.
+  void ForgetAll() { made_.Clear(); }  // Only to be destroyed more quickly.
 
  private:
-  // A full job makes 70,000, so each is kept small.
-  struct Made {
-    std::vector<WorkerId> holders;
-    uint64_t mark = 0;    // Of its blob.
-    std::string segment;  // Serialized, without holders.
+  // An outlook, with the workers and tasks that it is of.
+  struct Survey {
+    Outlook outlook;
+    std::vector<const Member*> workers;
+    std::vector<const Attempt*> tasks;
+    std::vector<uint64_t> memory_taken;  // By the tasks of each worker that may be an heir.
   };
 
-  [[nodiscard]] bool IsHeld(const Made& made) const;
-  [[nodiscard]] bool IsOnTime(const Attempt& attempt) const;
-  [[nodiscard]] bool IsInDoubt(CellRange range) const;
-  [[nodiscard]] std::set<AttemptId> Overtaken() const;
-  [[nodiscard]] bool IsLeftBehind(const Attempt& attempt) const;
-  [[nodiscard]] bool IsMade(CellRange range) const;
-  [[nodiscard]] std::vector<CellRange> PartsOf(CellRange range) const;
-  void Doubt(CellRange segment);
-  void Forget(CellRange range);
+  void Adopt(const std::vector<WorkerSurvey>& surveys);
+  [[nodiscard]] bool CountsAsHolder(WorkerId worker) const;
   void Accept(CellRange range, pb::Segment segment, WorkerId holder);
-  void CallOffIfRecovered(CellRange range);
-  void PlanSecondAttempts();
-  void SplitWaitingShare();
-  void Start(AttemptId attempt);
-  bool Give(std::deque<CellRange>& ranges, const Member& worker);
+  void Settle();
+  void GiveUp(const Attempt& attempt, uint32_t end);
+
+  [[nodiscard]] bool CutsRanges() const;
+  [[nodiscard]] double UnitCells() const;
+  [[nodiscard]] std::vector<CellRange> UnitsOf(CellRange range) const;
+  [[nodiscard]] double RescanSeconds() const;
+  [[nodiscard]] bool MustHandOn(const Attempt& attempt) const;
+  [[nodiscard]] uint32_t RoomOf(const Member& worker, uint64_t memory_taken) const;
+  [[nodiscard]] Survey LookAhead() const;
+  void Split();
+
+  bool Give(CellRange range, const Member& worker);
+  bool GiveWaiting(const Member& worker);
   bool TakeOffer(const Member& worker);
-  void GiveAtOnce(std::deque<CellRange>& ranges);
-  void GiveWhereMemoryIs(std::deque<CellRange>& ranges, std::span<const Member* const> workers);
   void GiveAllWaiting();
+  void Start(AttemptId attempt);
 
   Fleet fleet_;
   Crew* crew_;
   Attempts* attempts_;
   const pb::ExchangeJob* job_;
-  PlaceFinder places_;
   Sizing sizing_;
   SegmentGoal goal_;
   double cell_bytes_;  // What a cell takes on disk, about.
   uint32_t cells_wanted_ = 0;
-  uint32_t cells_made_ = 0;
-  uint64_t cells_begun_ = 0;
-  size_t fewest_workers_;
+  uint32_t task_cells_ = 1;  // Of the largest of the goal's ranges.
+  uint64_t cells_moved_ = 0;
+  double cells_wasted_ = 0;  // What tasks had done of the places that they gave up.
 
-  std::deque<CellRange> waiting_;
-  std::map<CellRange, Made> made_;
-  std::set<CellRange> in_doubt_;
-  std::deque<CellRange> second_attempts_;  // That those need now.
+  MadeSegments made_;
+  std::deque<CellRange> waiting_;  // For their first task.
+  std::set<CellRange> open_;       // They have lost a task or a holder, and are not made again yet.
+  std::vector<CellRange> unowned_;  // The units of those that no task has, ascending.
 
-  bool cuts_ = false;  // Whether second attempts take one cell each.
-
-  bool any_may_be_free_ = true;  // If not, a task's end needs no look at every worker.
+  Speeds speeds_;
+  double capacity_ = 0;                // The cells a second that the workers can do together.
+  double horizon_ = 0;                 // The seconds that they need for what is left.
+  Instant began_ = fleet_.host.Now();  // With the first task.
+  double most_done_ = 0;               // The share of the work that was done, before any was lost.
+  double lap_ = 0;  // The seconds that all of it takes at that pace, with the waits for senders.
+  bool split_due_ = true;
   Scheduler::Bid bid_;
 };
 

@@ -107,15 +107,6 @@ void CompareDisks(Workers live, Norm& norm) {
       live, [&norm](const Observed* one) { return one->disk_stalls && DiskFails(*one, norm); });
 }
 
-// Going on without a task means reading the waves that have passed once more.
-bool HoldsUpWaves(const ObservedByJob& job) {
-  if (!job.pace) return false;
-  if (job.was_late >= Late::kWaves) return !job.pace->keeps_up;
-  if (job.pace->drag > LateAfter(kStatusWait) + job.patience) return true;
-  return job.pace->rest.Excess() > 0s && job.pace->lately.Excess() > job.patience &&
-         job.pace->since_idle > LateAfter(kStatusWait) + job.patience;
-}
-
 }  // namespace
 
 Duration SlackOf(std::span<const Observed> workers) {
@@ -154,13 +145,10 @@ Condition ConditionOf(const Condition& for_all, const ObservedByJob& job) {
   Condition worker = for_all;
   const Duration unanswered = job.since_answer.value_or(Duration::max());
   worker.live |= worker.stalls || unanswered < kDeadAfter;
-  const Duration excused = job.fills_links ? kDeadAfter : kStatusWait + kLateMargin;
-  if (worker.late == Late::kSigns && unanswered > excused) return worker;
+  if (worker.late == Late::kSigns && unanswered > kStatusWait + kLateMargin) return worker;
   // What a suspect has once been late with is not entrusted to it again whenever it stirs.
   worker.late = worker.suspect ? std::max(Late::kTasks, job.was_late) : Late::kNothing;
-  if (job.result_is_late()) worker.late = std::max(worker.late, Late::kTasks);
   if (job.for_pulls >= job.patience) worker.late = std::max(worker.late, Late::kPulls);
-  if (HoldsUpWaves(job)) worker.late = std::max(worker.late, Late::kWaves);
   return worker;
 }
 

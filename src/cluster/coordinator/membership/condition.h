@@ -28,7 +28,6 @@ enum class Late : uint8_t {
   kNothing,
   kTasks,  // It gets no more, and those that it has get a second attempt.
   kPulls,  // Its runs are made again elsewhere.
-  kWaves,  // They go on without it. Until then its tasks in waves get no second attempt.
   kSigns,  // Of life. Its segments are made again too.
 };
 
@@ -104,37 +103,12 @@ Duration SlackOf(std::span<const Observed> workers);  // As in that.
 // For all jobs. Never more than half of the workers are suspects.
 Condition ConditionOf(const Observed& worker, const Norm& norm);
 
-// How long something has taken, or is forecast to take, beside what its like take.
-struct Wait {
-  Duration length{};
-  Duration usual{};
-
-  [[nodiscard]] Duration Excess() const { return length - LateAfter(usual); }
-};
-
-// How an order task keeps up with the waves.
-struct WavePace {
-  Wait lately;            // The time in which it was busy, for what it got.
-  Wait rest;              // Until it has all waves, beside doing without it.
-  Duration since_idle{};  // A task that waits for others holds nobody up.
-  bool keeps_up = false;
-  Duration drag{};  // By which the others would have been quicker without it, since it was idle.
-};
-
 // What one job has observed of a worker.
 struct ObservedByJob {
   std::optional<Duration> since_answer;  // To a question about a task.
-  std::optional<Wait> for_result;        // The worst among those that it owes.
   std::optional<Duration> for_pulls;     // For how long enough pullers have found it late.
-  std::optional<WavePace> pace;          // Of its slowest task in waves.
   Duration patience{};                   // What doing without its machine would cost the job.
   Late was_late = Late::kNothing;
-  // The first pulls of a job in waves fill the links' queues, and nobody knows yet for how long.
-  bool fills_links = false;
-
-  [[nodiscard]] bool result_is_late() const {
-    return for_result && for_result->Excess() > patience;
-  }
 };
 
 // For one job, given what it is for all.

@@ -66,28 +66,15 @@ TEST(Condition, OfAWorkerInAJob) {
   };
   const Condition overdue = Live({.late = Late::kSigns});
   const Condition suspect = Live({.suspect = true, .late = Late::kTasks});
-  const Wait slow{.length = 2s, .usual = 1s};
   const std::vector<Case> cases{
-      {"well", Live(), {.for_result = Wait{.length = 1750ms, .usual = 1s}}, Late::kNothing},
-      {"slow", Live(), {.for_result = slow}, Late::kTasks},
-      {"worth waiting for", Live(), {.for_result = slow, .patience = 1s}, Late::kNothing},
-      {"holds up pullers", Live(), {.for_result = slow, .for_pulls = 0s}, Late::kPulls},
+      {"well", Live(), {}, Late::kNothing},
+      {"holds up pullers", Live(), {.for_pulls = 0s}, Late::kPulls},
       {"not for long", Live(), {.for_pulls = 1s, .patience = 2s}, Late::kNothing},
-      {"holds up the waves", Live(), {.pace = WavePace{slow, slow, 1s}}, Late::kWaves},
-      {"waits for them too", Live(), {.pace = WavePace{slow, slow, 500ms}}, Late::kNothing},
-      {"will soon have them", Live(), {.pace = WavePace{slow, {}, 1s}}, Late::kNothing},
-      {"drags them", Live(), {.pace = WavePace{.drag = 1s}}, Late::kWaves},
-      {"has hardly dragged them", Live(), {.pace = WavePace{.drag = 500ms}}, Late::kNothing},
-      {"left behind", Live(), {.pace = WavePace{slow, {}}, .was_late = Late::kWaves}, Late::kWaves},
-      {"keeps up again",
-       Live(),
-       {.pace = WavePace{.keeps_up = true}, .was_late = Late::kWaves},
-       Late::kNothing},
       {"recovered", Live(), {.was_late = Late::kPulls}, Late::kNothing},
       {"overdue", overdue, {}, Late::kSigns},
       {"overdue to the job too", overdue, {.since_answer = 700ms}, Late::kSigns},
       {"overdue, but answers", overdue, {.since_answer = 400ms}, Late::kNothing},
-      {"answers, but is slow", overdue, {.since_answer = 0s, .for_result = slow}, Late::kTasks},
+      {"answers, but is slow", overdue, {.since_answer = 0s, .for_pulls = 0s}, Late::kPulls},
       {"suspect", suspect, {}, Late::kTasks},
       {"suspect that stirs", suspect, {.was_late = Late::kPulls}, Late::kPulls},
   };

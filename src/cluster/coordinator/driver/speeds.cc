@@ -1,0 +1,178 @@
+#include "cluster/coordinator/driver/speeds.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "cluster/protocol/timing.h"
+#include "cluster/protocol/waves.h"
+
+namespace eshuf {
+namespace {
+
+// A worker stalls while it has less than this share of its usual speed.
+constexpr double kStallSpeed = 0.25;
+
+// Waiting costs little while the job has far to go. A stall may last this share of the time left.
+constexpr double kPatienceShare = 0.2;
+
+// A stall that has outlasted the patience is expected to last so many times as long again.
+constexpr double kStallGrowth = 8;
+
+// A stall is remembered for so many times its length.
+constexpr double kStallMemory = 30;
+
+// A stall of most workers that has not ended is usual only up to so many times the longest that
+// has.
+constexpr double kTimesPlausibleMax = 8;
+
+// A worker that is nearly always idle cannot show how much quicker than the median it is.
+constexpr double kSpeedupMax = 3;
+
+// Beside other jobs, a worker's speed varies with whatever else its machine has been given.
+constexpr double kCrowdSpread = 2;
+
+const double kMargin = Seconds(kLateMargin);
+const double kAnswerTime = Seconds(kStatusWait) + kMargin;
+const double kMemoryMin = Seconds(kDeadAfter);
+
+double LowerMedian(std::vector<double> values) {
+  const auto middle = values.begin() + ((std::ssize(values) - 1) / 2);
+  std::ranges::nth_element(values, middle);
+  return *middle;
+}
+
+}  // namespace
+
+double Speeds::DoneBy(const Attempt& attempt) const {
+  const pb::TaskStatus& status = attempt.status;
+  const double pulled = (status.fraction() + status.fraction_arriving()) / kFractionPulled;
+  return status.done() ? 1 : work_.visible_share * std::clamp(pulled, 0.0, 1.0);
+}
+
+void Speeds::Note(const Attempt& attempt) {
+  Track& track = tracks_[attempt.worker];
+  auto seen = std::ranges::find_if(track.tasks, [&](const Seen& one) {
+    return one.task == attempt && one.begun == attempt.begun;
+  });
+  const pb::TaskStatus& status = attempt.status;
+  if (seen == track.tasks.end()) {
+    seen = track.tasks.insert(seen, {.task = attempt, .begun = attempt.begun});
+  }
+  seen->review = review_;
+  News& news = track.news;
+  news.begun = std::min(news.begun, attempt.begun);
+  news.heard = std::max({news.heard, attempt.begun, attempt.heard});
+  // A task that an earlier driver began has done work in a time that this one has not seen.
+  const bool is_adopted =
+      seen->done == 0 && attempt.started && *attempt.started < attempt.begun - kLateMargin;
+  const double gain = DoneBy(attempt) - std::exchange(seen->done, DoneBy(attempt));
+  const double idle =
+      status.seconds_idle() - std::exchange(seen->seconds_idle, status.seconds_idle());
+  if (is_adopted) return;
+  const uint32_t end = status.places_end() > 0 ? status.places_end() : attempt.range.end;
+  news.cells += std::max(gain, 0.0) * (end - attempt.range.begin);
+  if (attempt.started || status.done()) {
+    news.seconds_idle = std::max(std::min(news.seconds_idle.value_or(idle), idle), 0.0);
+  }
+}
+
+void Speeds::NoteEnded(const Attempt& attempt) {
+  if (attempt.failure) return;
+  any_delivered_ = true;
+  Note(attempt);
+}
+
+// A silence puts a worker behind, but says nothing of its speed. Nor does a wait for memory.
+void Speeds::Count(Track& track, const News& news, const Setting& setting) {
+  const Instant from = std::max(track.counted, news.begun);
+  track.counted = std::max(from, news.heard);
+  track.silence = std::max(Seconds(setting.now - track.counted) - Seconds(kStatusWait), 0.0);
+  const double passed = Seconds(track.counted - from);
+  if (setting.excused && news.cells == 0) return;
+  if (!news.seconds_idle) {
+    track.stall += passed * setting.wait_share;
+    return;
+  }
+  const double busy = std::max(passed - *news.seconds_idle, 0.0);
+  const double explained = track.usual.cells > 0 ? news.cells / track.usual.Speed() : 0;
+  track.lately.Add({news.cells, std::min(busy, std::max(explained, kAnswerTime))});
+  track.stall += busy;
+  const Effort all = track.Total();
+  if (track.lately.cells <= kStallSpeed * all.Speed() * track.lately.seconds) return;
+  track.longest = std::max(track.longest, std::exchange(track.stall, 0));
+  track.usual = all;
+  track.lately = {};
+}
+
+void Speeds::Follow(std::span<const Attempt* const> tasks, const Setting& setting) {
+  for (const Attempt* attempt : tasks) Note(*attempt);
+  const double passed = Seconds(setting.now - followed_.value_or(setting.now));
+  followed_ = setting.now;
+  crowded_ = setting.crowded;
+  const double kept = std::exp(-passed / std::max(setting.memory + usual_stall_, kMemoryMin));
+  all_.Fade(std::exp(-passed / kMemoryMin));
+  all_.seconds += passed;
+  for (auto& [worker, track] : tracks_) {
+    std::erase_if(track.tasks, [this](const Seen& one) { return one.review != review_; });
+    track.longest = std::max(track.longest - (passed / kStallMemory), 0.0);
+    const News news = std::exchange(track.news, {});
+    all_.cells += news.cells;
+    if (!track.tasks.empty()) {
+      track.usual.Fade(kept);
+      Count(track, news, setting);
+    } else {
+      // A worker without tasks cannot show that it has recovered, so its stall just fades.
+      track.stall += std::exchange(track.silence, 0);
+      track.stall = std::max(track.stall - (passed / kStallGrowth), 0.0);
+      if (track.stall == 0) track.lately = {};
+    }
+  }
+  ++review_;
+  Compare(setting);
+}
+
+void Speeds::Compare(const Setting& setting) {
+  if (tracks_.empty()) return;
+  std::vector<double> speeds;
+  std::vector<double> stalls;
+  double plausible = Seconds(work_.stall_guess);
+  for (const auto& [worker, track] : tracks_) {
+    const auto [cells, seconds] = track.Total();
+    if (cells > 0 && seconds > 0) speeds.push_back(cells / seconds);
+    stalls.push_back(std::max(track.longest, track.stall + track.silence));
+    plausible = std::max(plausible, track.longest);
+  }
+  if (!speeds.empty()) median_ = LowerMedian(std::move(speeds));
+  usual_stall_ = tracks_.size() > 1
+                     ? std::min(LowerMedian(std::move(stalls)), kTimesPlausibleMax * plausible)
+                     : tracks_.begin()->second.longest;
+  const bool is_known = any_delivered_ || work_.visible_share == 1;
+  const double usual = std::max(usual_stall_, is_known ? 0 : Seconds(work_.stall_guess));
+  patience_ = (1.5 * usual * (crowded_ ? kCrowdSpread : 1)) + kMargin + setting.slack +
+              (kPatienceShare * setting.horizon);
+  stalled_.clear();
+  for (const auto& [worker, track] : tracks_) {
+    if (track.stall + track.silence > patience_) stalled_.emplace(worker);
+  }
+}
+
+// Progress comes in bursts, so a measurement may be off by a stall's length.
+Speeds::Forecast Speeds::Of(WorkerId worker) const {
+  const auto found = tracks_.find(worker);
+  const Track none;
+  const Track& track = found != tracks_.end() ? found->second : none;
+  const double least = median_ / 1e6;
+  const double doubt = usual_stall_ + kMargin + (work_.step / median_);
+  const auto [cells, seconds] = track.Total();
+  const double speed =
+      std::clamp((cells + (median_ * doubt)) / (seconds + doubt), least, kSpeedupMax * median_);
+  const double most = (cells + (median_ * doubt)) / std::max(seconds, doubt / kSpeedupMax);
+  // The part of a task that does not show is a guess.
+  const double spread = (2 - work_.visible_share) * (crowded_ ? kCrowdSpread : 1);
+  return {.speed = speed,
+          .speed_max = std::max(most, speed) * spread,
+          .delay = kStallGrowth * std::max(track.stall + track.silence - patience_, 0.0)};
+}
+
+}  // namespace eshuf

@@ -1,0 +1,126 @@
+// Measures how fast each worker gets through one job's tasks of one kind, in cells or slots a
+// second. Only the time counts in which a worker is busy, so one that waits for others is not slow,
+// and one that could do more shows it. It has no clock.
+//
+// A stretch in which a worker gets almost nowhere is a *stall*. A short one only puts the worker
+// behind. Once one has outlasted the patience, it is expected to go on.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstdint>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "cluster/coordinator/driver/attempt.h"
+
+namespace eshuf {
+
+class Speeds {
+ public:
+  struct Forecast {
+    double speed;
+    double speed_max;  // The most that the measurements allow.
+    double delay = 0;  // In seconds.
+  };
+
+  // What holds for the whole job at one review.
+  struct Setting {
+    Instant now;
+    double horizon = 0;     // The seconds that the job still needs.
+    double memory = 0;      // Measurements fade over so many seconds.
+    double slack = 0;       // In seconds.
+    double wait_share = 0;  // Of the time before a task starts, so much counts as a stall.
+    bool crowded = false;
+    bool excused = false;  // The tasks wait for runs, and cannot tell so.
+  };
+
+  // What the tasks are like. The guesses hold until something has been measured.
+  struct Work {
+    double visible_share = 0;  // Of a task's work. The rest shows only when it ends.
+    double step = 0;           // So many cells may come at once, by chance.
+    double speed_guess = 1;
+    Duration stall_guess;
+  };
+
+  explicit Speeds(Work work) : work_(work), median_(work.speed_guess) {}
+
+  // The share of its work that a task has done.
+  [[nodiscard]] double DoneBy(const Attempt& attempt) const;
+
+  // Call for each task that ends.
+  void NoteEnded(const Attempt& attempt);
+
+  // Call regularly with the tasks that are under way.
+  void Follow(std::span<const Attempt* const> tasks, const Setting& setting);
+
+  [[nodiscard]] Forecast Of(WorkerId worker) const;
+  [[nodiscard]] double median() const { return median_; }
+
+  // The cells a second that all workers together have lately done, busy or not.
+  [[nodiscard]] double rate() const { return all_.Speed(); }
+
+  // Those whose stall has outlasted the patience.
+  [[nodiscard]] const std::set<WorkerId>& stalled() const { return stalled_; }
+
+  // The longest recent stall of the median worker. Slow disks make it minutes.
+  [[nodiscard]] Duration usual_stall() const {
+    return std::chrono::duration_cast<Duration>(1s * usual_stall_);
+  }
+
+ private:
+  struct Effort {
+    double cells = 0;
+    double seconds = 0;
+
+    void Add(Effort more) { *this = {cells + more.cells, seconds + more.seconds}; }
+    void Fade(double kept) { *this = {kept * cells, kept * seconds}; }
+    [[nodiscard]] double Speed() const { return seconds > 0 ? cells / seconds : 0; }
+  };
+  struct Seen {
+    AttemptId task;
+    Instant begun;  // Tells attempts with the same id apart.
+    double done = 0;
+    double seconds_idle = 0;
+    uint64_t review = 0;
+  };
+  // What a worker's tasks have reported since the last review.
+  struct News {
+    double cells = 0;
+    std::optional<double> seconds_idle;  // Of the busiest task that has started.
+    Instant begun = Instant::max();
+    Instant heard;
+  };
+  struct Track {
+    std::vector<Seen> tasks;
+    News news;
+    Instant counted;  // Up to then.
+    Effort usual;
+    Effort lately;       // Since its present stall began.
+    double stall = 0;    // That long, with the time in which it was silent or waited for memory.
+    double silence = 0;  // Beyond that.
+    double longest = 0;  // Of its recent stalls that have ended.
+
+    [[nodiscard]] Effort Total() const {
+      return {usual.cells + lately.cells, usual.seconds + lately.seconds};
+    }
+  };
+
+  void Note(const Attempt& attempt);
+  static void Count(Track& track, const News& news, const Setting& setting);
+  void Compare(const Setting& setting);
+
+  Work work_;
+  double median_;
+  double usual_stall_ = 0;
+  double patience_ = 0;
+  bool any_delivered_ = false;
+  bool crowded_ = false;
+  uint64_t review_ = 1;
+  std::optional<Instant> followed_;
+  Effort all_;
+  boost::unordered_flat_map<uint64_t, Track> tracks_;  // By worker.
+  std::set<WorkerId> stalled_;
+};
+
+}  // namespace eshuf

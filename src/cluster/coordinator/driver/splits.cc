@@ -1,0 +1,139 @@
+#include "cluster/coordinator/driver/splits.h"
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+#include <numeric>
+#include <optional>
+#include <queue>
+#include <utility>
+
+#include "runtime/base/error.h"
+
+namespace eshuf {
+namespace {
+
+// The search for the common end stops when it is known to this share.
+constexpr double kPrecision = 0.002;
+
+uint64_t Sum(const std::vector<uint32_t>& units) {
+  return std::reduce(units.begin(), units.end(), uint64_t{0});
+}
+
+class Splitter {
+ public:
+  explicit Splitter(const Outlook& outlook) : outlook_(&outlook), left_(outlook.workers.size()) {
+    for (const Outlook::Task& task : outlook.tasks) {
+      CHECK(task.units > 0 && task.done >= 0 && task.done <= 1);
+      left_.at(task.worker) += task.units * (1 - task.done);
+      whole_.push_back(task.units);
+    }
+    for (size_t worker = 0; worker < left_.size(); ++worker) {
+      const Outlook::Worker& one = outlook.workers[worker];
+      CHECK(one.speed > 0 && one.speed_max >= one.speed);
+    }
+    for (size_t task = 0; task < whole_.size(); ++task) {
+      if (IsDonor(outlook.tasks[task].worker, outlook.end_min)) may_give_.push_back(task);
+    }
+    std::ranges::sort(may_give_, {},
+                      [&](size_t task) { return std::pair(outlook.tasks[task].done, task); });
+  }
+
+  [[nodiscard]] Splits Plan() const {
+    Splits splits{.kept = whole_, .taken = std::vector<uint32_t>(left_.size())};
+    if (may_give_.empty() && outlook_->units_unowned == 0) return splits;
+    const double end = EarliestEnd();
+    splits.kept = KeptFor(end).value_or(whole_);
+    const uint64_t given = Sum(whole_) - Sum(splits.kept);
+    splits.taken = Deal(given + outlook_->units_unowned, end);
+    CHECK(given == 0 || Sum(splits.taken) == given + outlook_->units_unowned);
+    for (const size_t task : may_give_) {
+      CHECK(splits.kept[task] == whole_[task] || splits.taken[outlook_->tasks[task].worker] == 0);
+    }
+    return splits;
+  }
+
+ private:
+  [[nodiscard]] double EndOf(size_t worker, double units_more = 0) const {
+    const Outlook::Worker& one = outlook_->workers[worker];
+    return one.delay + ((left_[worker] + units_more) / one.speed);
+  }
+
+  [[nodiscard]] bool IsDonor(size_t worker, double end) const {
+    const Outlook::Worker& one = outlook_->workers[worker];
+    return one.delay + (left_[worker] / one.speed_max) > end + outlook_->gain_min;
+  }
+
+  [[nodiscard]] uint32_t UnitsTakenBy(size_t worker, double end) const {
+    const Outlook::Worker& one = outlook_->workers[worker];
+    return static_cast<uint32_t>(
+        std::clamp<double>((end - EndOf(worker)) * one.speed, 0, one.room));
+  }
+
+  // A donor first gives up the units of which it has pulled the least. Returns nothing if the
+  // heirs could not take them all by `end`.
+  [[nodiscard]] std::optional<std::vector<uint32_t>> KeptFor(double end) const {
+    std::vector<uint32_t> kept = whole_;
+    std::vector<double> shed(left_.size());
+    for (const size_t index : may_give_) {
+      const Outlook::Task& task = outlook_->tasks[index];
+      const Outlook::Worker& donor = outlook_->workers[task.worker];
+      const double excess = (EndOf(task.worker, -shed[task.worker]) - end) * donor.speed;
+      if (!IsDonor(task.worker, end) || excess <= 0) continue;
+      if (task.done * outlook_->rescan > end) return std::nullopt;
+      const bool keeps_some = task.narrows && excess < task.units * (1 - task.done);
+      kept[index] = keeps_some ? static_cast<uint32_t>(task.units - (excess / (1 - task.done))) : 0;
+      shed[task.worker] += (task.units - kept[index]) * (1 - task.done);
+    }
+    uint64_t room = 0;
+    for (size_t worker = 0; worker < left_.size(); ++worker) room += UnitsTakenBy(worker, end);
+    if (room < Sum(whole_) - Sum(kept) + outlook_->units_unowned) return std::nullopt;
+    return kept;
+  }
+
+  [[nodiscard]] double EarliestEnd() const {
+    double early = outlook_->end_min;
+    if (KeptFor(early)) return early;
+    double late = std::max(early, outlook_->rescan);
+    for (size_t worker = 0; worker < left_.size(); ++worker) {
+      late = std::max(late, EndOf(worker, outlook_->workers[worker].room + 1.0));
+    }
+    if (!KeptFor(late)) return late;
+    while (late - early > kPrecision * (late + outlook_->gain_min + kPrecision)) {
+      const double middle = std::midpoint(early, late);
+      (KeptFor(middle) ? late : early) = middle;
+    }
+    return late;
+  }
+
+  // Each unit goes to the worker that would then end first.
+  [[nodiscard]] std::vector<uint32_t> Deal(uint64_t units, double end) const {
+    using Offer = std::pair<double, size_t>;
+    std::priority_queue<Offer, std::vector<Offer>, std::greater<>> offers;
+    std::vector<uint32_t> taken(left_.size());
+    const auto offer = [&](size_t worker) {
+      if (taken[worker] < UnitsTakenBy(worker, end)) {
+        offers.emplace(EndOf(worker, taken[worker] + 1.0), worker);
+      }
+    };
+    for (size_t worker = 0; worker < taken.size(); ++worker) offer(worker);
+    for (; units > 0 && !offers.empty(); --units) {
+      const size_t worker = offers.top().second;
+      offers.pop();
+      ++taken[worker];
+      offer(worker);
+    }
+    return taken;
+  }
+
+  const Outlook* outlook_;
+  std::vector<double> left_;      // Units, by worker.
+  std::vector<uint32_t> whole_;   // Units, by task.
+  std::vector<size_t> may_give_;  // Tasks, those with the least done first.
+};
+
+}  // namespace
+
+Splits PlanSplits(const Outlook& outlook) { return Splitter(outlook).Plan(); }
+
+}  // namespace eshuf
