@@ -128,24 +128,6 @@ bool MixLeavesOut(const ExchangePlan& plan, const SourcePlace& place, uint64_t a
                       !place.excluded.empty() || !place.stops.empty());
 }
 
-uint64_t FirstNumberOf(const SourceBlock& block, uint64_t appearance) {
-  return block.records.first_number + (appearance * block.place.source_records);
-}
-
-// `chosen` stands for the block's records from `skipped` on.
-void Choose(const ExchangePlan& plan, const SourceBlock& block, uint64_t appearance, size_t skipped,
-            std::span<uint8_t> chosen) {
-  std::ranges::fill(chosen, 1);
-  SourcePlace place = block.place;
-  place.first_index += skipped;
-  if (MixLeavesOut(plan, place, appearance)) KeepMixed(*plan.mix, place, appearance, chosen);
-  place.excluded.ForEach(place.first_index, place.first_index + chosen.size(),
-                         [&](uint64_t index) { chosen[index - place.first_index] = 0; });
-  for (const pb::Stop* stop : place.stops)
-    KeepNotGiven(*plan.mix, place, appearance, *stop, chosen);
-  if (!plan.wanted.all()) KeepWantedCells(plan, FirstNumberOf(block, appearance) + skipped, chosen);
-}
-
 // Its records [first, first + count), which begin at that byte.
 SourceBlock SubBlock(const SourceBlock& block, size_t first, size_t offset, size_t count) {
   const std::span<const uint32_t> sizes = block.records.sizes.subspan(first, count);
@@ -155,8 +137,6 @@ SourceBlock SubBlock(const SourceBlock& block, size_t first, size_t offset, size
                                .sizes = sizes},
                    .place = block.place};
   part.place.first_index += first;
-  if (!block.records.chosen.empty())
-    part.records.chosen = block.records.chosen.subspan(first, count);
   if (!block.held_out.empty()) {
     const auto begin = block.held_out.begin() + static_cast<ptrdiff_t>(first);
     part.held_out.assign(begin, begin + static_cast<ptrdiff_t>(count));
@@ -193,27 +173,20 @@ SourceBlock NextKept(const ExchangePlan& plan, const SourceBlock& block, size_t 
 
 }  // namespace
 
-bool LeavesOutAny(const ExchangePlan& plan, const SourceBlock& block) {
-  return !plan.wanted.all() || MixLeavesOut(plan, block.place, 0);
+uint64_t FirstNumberOf(const SourceBlock& block, uint64_t appearance) {
+  return block.records.first_number + (appearance * block.place.source_records);
 }
 
-void ChooseAny(const ExchangePlan& plan, const SourceBlock& block, std::span<uint8_t> chosen) {
-  if (AppearancesMax(block.place.repeat) > kFewAppearances) {
-    std::ranges::fill(chosen, 1);  // Whichever cells are wanted, most records come to one of them.
-    if (MixLeavesOut(plan, block.place, 0)) KeepMixed(*plan.mix, block.place, 0, chosen);
-    return;
-  }
-  Choose(plan, block, 0, 0, chosen);
-  // Nothing else leaves a record a later appearance without its first.
-  if (plan.wanted.all() && block.place.stops.empty()) return;
-  std::array<uint8_t, 16 * kKiB> batch;
-  for (uint64_t later = 1; later < AppearancesMax(block.place.repeat); ++later) {
-    for (size_t done = 0; done < chosen.size(); done += batch.size()) {
-      const auto more = std::span(batch).first(std::min(batch.size(), chosen.size() - done));
-      Choose(plan, block, later, done, more);
-      for (size_t i = 0; i < more.size(); ++i) chosen[done + i] |= more[i];
-    }
-  }
+void ChooseAppearance(const ExchangePlan& plan, const SourceBlock& block, uint64_t appearance,
+                      std::span<uint8_t> chosen) {
+  std::ranges::fill(chosen, 1);
+  const SourcePlace& place = block.place;
+  if (MixLeavesOut(plan, place, appearance)) KeepMixed(*plan.mix, place, appearance, chosen);
+  place.excluded.ForEach(place.first_index, place.first_index + chosen.size(),
+                         [&](uint64_t index) { chosen[index - place.first_index] = 0; });
+  for (const pb::Stop* stop : place.stops)
+    KeepNotGiven(*plan.mix, place, appearance, *stop, chosen);
+  if (!plan.wanted.all()) KeepWantedCells(plan, FirstNumberOf(block, appearance), chosen);
 }
 
 // The next of the first block's records, whose appearances all come before those of the rest.
@@ -241,11 +214,12 @@ std::span<const NumberedBlock> RunParts::Next(std::span<char>& scratch) {
     if (!fits && !part_.empty()) break;
 
     next.first_number = FirstNumberOf(block, appearance_);
-    if (appearances > 1 || by_content) next.chosen = {};
-    if (next.chosen.empty() &&
-        (by_content || !plan_->wanted.all() || MixLeavesOut(*plan_, block.place, appearance_))) {
+    const bool by_number = next.indexes.empty() &&
+                           (!plan_->wanted.all() || MixLeavesOut(*plan_, block.place, appearance_));
+    if (by_number || by_content) {
       const std::span<uint8_t> chosen = Carve<uint8_t>(scratch, next.sizes.size());
-      Choose(*plan_, block, appearance_, 0, chosen);
+      std::ranges::fill(chosen, 1);
+      if (by_number) ChooseAppearance(*plan_, block, appearance_, chosen);
       if (by_content) KeepByContent(*plan_->mix, block, chosen);
       next.chosen = chosen;
     }

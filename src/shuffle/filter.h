@@ -18,20 +18,24 @@ namespace eshuf {
 // records that are held out, which can be nearly all. So its blocks are cut into stretches.
 inline constexpr uint64_t kFewAppearances = 16;
 
-// Consecutive records of one source.
+// Records of one source: consecutive ones, or those that were picked from such.
 struct SourceBlock {
-  NumberedBlock records;  // Numbered as in their first appearance. Any flags are from ChooseAny.
+  // Numbered as in their first appearance, and without flags. Picked records have the numbers of
+  // the one appearance that they were chosen for.
+  NumberedBlock records;
   SourcePlace place{};
 
   // By content, for each record that may appear, if an AppearanceCounter has drawn that already.
   std::vector<bool> held_out{};
 };
 
-// Whether the run may leave out some of the block's records without reading them.
-bool LeavesOutAny(const ExchangePlan& plan, const SourceBlock& block);
+// The number that the block's first record has in that appearance.
+uint64_t FirstNumberOf(const SourceBlock& block, uint64_t appearance);
 
-// Sets a flag for each record that the run takes at least once, or must read to decide.
-void ChooseAny(const ExchangePlan& plan, const SourceBlock& block, std::span<uint8_t> chosen);
+// Sets a flag for each record that the run takes in that appearance, or must read to decide. It
+// needs neither sizes nor bytes.
+void ChooseAppearance(const ExchangePlan& plan, const SourceBlock& block, uint64_t appearance,
+                      std::span<uint8_t> chosen);
 
 // Gives the blocks that WriteRun takes: one for the records' first appearances, one over the same
 // bytes for their second, and so on. Those need not all fit at once, so they come in parts.

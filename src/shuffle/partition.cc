@@ -56,12 +56,15 @@ void ChooseCells(const ExchangePlan& plan, std::span<const NumberedBlock> blocks
   for (const NumberedBlock& block : blocks) {
     for (size_t done = 0; done < block.sizes.size(); done += batch.size()) {
       auto keys = std::span(batch).first(std::min(batch.size(), block.sizes.size() - done));
-      std::iota(keys.begin(), keys.end(), block.first_number + done);
-      if (!block.chosen.empty()) {
-        const auto left_out = [&](uint64_t number) {
-          return !block.Chosen(number - block.first_number);
-        };
-        keys = keys.first(keys.size() - std::ranges::remove_if(keys, left_out).size());
+      if (block.chosen.empty() && block.indexes.empty()) {
+        std::iota(keys.begin(), keys.end(), block.first_number + done);
+      } else {
+        size_t count = 0;
+        for (size_t index = done; index < done + keys.size(); ++index) {
+          keys[count] = block.NumberOf(index);
+          count += block.Chosen(index) ? 1 : 0;
+        }
+        keys = keys.first(count);
       }
       cipher.ToKeyPrefixes(keys);
       for (const uint64_t key : keys) *next++ = CellOf(key, plan.cells);
@@ -186,7 +189,7 @@ std::span<const RunMark> WriteRun(const ExchangePlan& plan, std::span<const Numb
     for (; next < cell_ends[cell]; ++next) {
       const RecordPlace& place = places[next];
       labels.Write(run.out().Room(RecordLabels::kBytesMax),
-                   {.number = blocks[place.block].first_number + place.index, .size = place.size});
+                   {.number = blocks[place.block].NumberOf(place.index), .size = place.size});
       run.out().Advance(labels.BytesFor(place.size));
       const char* const record = bytes_at(place);
       if (options.by_reference) {
@@ -284,7 +287,7 @@ bool RunScatter::AddToFirstBlock(std::string_view& bytes) {
     const size_t margin = std::min(bytes.size() - left.size(), left.size() - part.size());
     left.remove_prefix(part.size());
     if (block.Chosen(index)) {
-      const RecordRow row{.number = block.first_number + index, .size = size};
+      const RecordRow row{.number = block.NumberOf(index), .size = size};
       const Target target = targets.front();
       const Target soon = targets[std::min(distance, targets.size() - 1)];
       if constexpr (kLined) {

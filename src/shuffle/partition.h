@@ -28,6 +28,12 @@ struct NumberedBlock {
   // the others are never touched.
   std::span<const uint8_t> chosen{};
 
+  // If the records were picked from among others: how far each one's number lies beyond the first.
+  std::span<const uint32_t> indexes{};
+
+  [[nodiscard]] uint64_t NumberOf(size_t index) const {
+    return first_number + (indexes.empty() ? index : indexes[index]);
+  }
   [[nodiscard]] bool Chosen(size_t index) const { return chosen.empty() || chosen[index] != 0; }
 };
 

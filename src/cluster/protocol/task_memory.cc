@@ -49,6 +49,13 @@ uint64_t PartitionBytesFor(uint64_t records, uint64_t bytes) {
          PartitionScratchBytes(records, 0) - PartitionScratchBytes(0, 0);
 }
 
+// Each also has its offset and its index.
+uint64_t PickedBytesFor(uint64_t records, uint64_t bytes) {
+  constexpr uint64_t kPaddingBytes = 32;
+  return PartitionBytesFor(records, bytes) + (records * (sizeof(uint64_t) + sizeof(uint32_t))) +
+         kPaddingBytes;
+}
+
 // A part of a run gets two appearances of a large block, or many of a small one.
 uint64_t PartitionBytesForRepeat(uint64_t records, uint64_t repeat) {
   constexpr uint64_t kRecordsAmple = 64 * kKiB;

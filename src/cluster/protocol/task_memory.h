@@ -22,6 +22,7 @@ ExchangePlan PlanOf(const pb::ExchangeJob& job, const pb::RunTask& run = {});
 // writes its run in several parts.
 uint64_t PartitionBytesFor(const pb::Block& block);
 uint64_t PartitionBytesFor(uint64_t records, uint64_t bytes);
+uint64_t PickedBytesFor(uint64_t records, uint64_t bytes);  // If only those are read of a block.
 uint64_t PartitionBytesForRepeat(uint64_t records, uint64_t repeat);  // Wanted beyond that.
 uint64_t PartitionBytesFixed(const ExchangePlan& plan);
 uint64_t PartitionBytesFixed(const pb::ExchangeJob& job);

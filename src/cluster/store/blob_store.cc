@@ -24,6 +24,10 @@ constexpr uint32_t kMagicOfWoven = 0x31575345;  // "ESW1", three bits or more fr
 constexpr uint32_t kMagicOfVersion1 = 0x31425345;
 constexpr uint64_t kPageBytesOfVersion1 = 64 * kKiB;
 constexpr size_t kNameBytesMax = 128;
+// Reading across a gap of so many pages costs less than another call.
+constexpr uint64_t kGapPagesMax = 1;
+constexpr uint64_t kCrcsAtOnce = 2048;
+
 constexpr size_t kStepBytes = 256 * kKiB;  // Checked while it is still in the cache.
 
 struct Trailer {
@@ -235,6 +239,65 @@ uint32_t BlobReader::ReadChecked(uint64_t offset, std::span<char> into, bool dir
 }
 
 void BlobReader::Read(uint64_t offset, std::span<char> into) { ReadChecked(offset, into); }
+
+void BlobReader::ReadScattered(std::span<const uint64_t> offsets, std::span<const uint32_t> sizes,
+                               std::span<char> into, std::span<char> buffer) {
+  if (offsets.empty()) return;
+  if (offsets.back() > size_ || sizes.back() > size_ - offsets.back()) {
+    throw Error(ErrorKind::kInvalid, "{} ends at byte {}", path_, size_);
+  }
+  const auto first_page = [&](size_t index) { return offsets[index] / page_bytes_; };
+  const auto end_page = [&](size_t index) {
+    return DivideUp(offsets[index] + sizes[index], page_bytes_);
+  };
+  const uint64_t pages_max = weave_ ? 0 : buffer.size() / page_bytes_;
+  // Calls `use` with the ranges [begin, end) of each read.
+  const auto for_each_read = [&](const auto& use) {
+    for (size_t begin = 0, end = 1; begin < offsets.size(); begin = end++) {
+      while (end < offsets.size() && first_page(end) <= end_page(end - 1) + kGapPagesMax &&
+             end_page(end) - first_page(begin) < pages_max) {
+        ++end;
+      }
+      use(begin, end, first_page(begin), end_page(end - 1) - first_page(begin));
+    }
+  };
+
+  // The disk fetches them all at once.
+  ExpectScatteredReads();
+  for_each_read([&](size_t /*begin*/, size_t /*end*/, uint64_t page, uint64_t pages) {
+    if (pages > 0 && !weave_) file_->Expect(page * page_bytes_, pages * page_bytes_);
+  });
+
+  std::vector<uint32_t> crcs;  // Of the blob before each page from `crcs_page` on.
+  uint64_t crcs_page = 0;
+  for_each_read([&](size_t begin, size_t end, uint64_t page, uint64_t pages) {
+    if (pages >= pages_max) {
+      return Read(offsets[begin],
+                  std::exchange(into, into.subspan(sizes[begin])).first(sizes[begin]));
+    }
+    if (page + pages >= crcs_page + crcs.size()) {
+      crcs_page = page;
+      crcs.resize(1 + std::min(std::max(kCrcsAtOnce, pages), end_page(offsets.size() - 1) - page));
+      crcs.front() = 0;
+      const size_t skipped = page == 0 ? 1 : 0;
+      ReadFile(size_ + (4 * (page + skipped - 1)),
+               WritableBytesOf(std::span(crcs).subspan(skipped)));
+    }
+    const uint64_t start = page * page_bytes_;
+    ReadFile(start, buffer.first(std::min(pages * page_bytes_, size_ - start)));
+    const std::string_view read = View(buffer).substr(0, size_ - start);
+    for (size_t index = begin, checked = page; index < end; ++index) {
+      checked = std::max(checked, first_page(index));
+      if (const uint64_t until = end_page(index); checked < until) {
+        const std::string_view whole =
+            read.substr((checked - page) * page_bytes_, (until - checked) * page_bytes_);
+        if (Crc32(whole, crcs[checked - crcs_page]) != crcs[until - crcs_page]) Damaged();
+        checked = until;
+      }
+      into = into.subspan(read.copy(into.data(), sizes[index], offsets[index] - start));
+    }
+  });
+}
 
 void BlobReader::ReadCheckingEveryPage(uint64_t offset, std::span<char> into) {
   if (weave_) return Read(offset, into);  // A stretch has a CRC of its CRCs.

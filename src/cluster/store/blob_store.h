@@ -90,6 +90,11 @@ class BlobReader {
   // The same through File::ReadDirectly, for a blob that is not woven.
   void ReadDirectly(uint64_t offset, std::span<char> into) { ReadChecked(offset, into, true); }
 
+  // Puts the ranges at these ascending offsets into `into`, end to end. It reads neighbours
+  // together through `buffer`, and checks only the pages that they lie in.
+  void ReadScattered(std::span<const uint64_t> offsets, std::span<const uint32_t> sizes,
+                     std::span<char> into, std::span<char> buffer);
+
   // As Read, but also finds damage in the checksums of the pages between the two ends.
   void Verify(uint64_t offset, std::span<char> into);
 

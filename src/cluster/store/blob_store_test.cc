@@ -69,6 +69,35 @@ TEST_F(Blobs, WhatIsReadPastThePageCacheIsCheckedToo) {
   EXPECT_THAT(Names(), IsEmpty());
 }
 
+TEST_F(Blobs, ScatteredRangesComeEndToEndAndOnlyTheirPagesAreChecked) {
+  for (uint32_t i = 0; bytes_.size() < 3000 * kPageBytes + 5; ++i) AppendAs(bytes_, i);
+  const pb::Blob blob = Store(OwnerId(1), "a");
+  const std::vector<uint64_t> offsets{0,
+                                      3,
+                                      4090,
+                                      3 * kPageBytes,
+                                      3 * kPageBytes,
+                                      9 * kPageBytes + 1,
+                                      2500 * kPageBytes - 1,
+                                      bytes_.size() - 9,
+                                      bytes_.size()};
+  const std::vector<uint32_t> sizes{2, 0, 10, 0, 100, 20 * kPageBytes, 2, 9, 0};
+  std::string expected;
+  for (size_t i = 0; i < offsets.size(); ++i) expected += bytes_.substr(offsets[i], sizes[i]);
+  const auto read = [&] {
+    std::string into(expected.size(), '\0');
+    std::string buffer(8 * kPageBytes, '\0');
+    BlobReader(store_, blob).ReadScattered(offsets, sizes, into, buffer);
+    return into;
+  };
+  EXPECT_TRUE(read() == expected);
+  FlipBit("blobs/0000000000000001/a", 2 * kPageBytes);
+  EXPECT_TRUE(read() == expected);
+  FlipBit("blobs/0000000000000001/a", 2500 * kPageBytes);
+  EXPECT_THROW(read(), Error);
+  EXPECT_THAT(Names(), IsEmpty());
+}
+
 // A sync shows by failing, since the folders are gone.
 TEST_F(Blobs, AnUnfinishedCommitMakesOnlyItsOwnerSync) {
   Store(OwnerId(2), "a");

@@ -219,8 +219,15 @@ void JobBlocks::AskForWitnesses(std::vector<std::string> names) {
   }
 }
 
-void JobBlocks::NoteAppearances(SlotRange range, const pb::TaskStatus& status) {
-  if (witnessed()) return;
+bool JobBlocks::LacksReports(SlotRange range) const {
+  const auto lacks = [&](const Slot& slot) { return witnessed_[slot.dataset] && !slot.reported; };
+  return !witnessed() &&
+         std::ranges::any_of(std::span(slots_).subspan(range.begin, range.size()), lacks);
+}
+
+bool JobBlocks::NoteAppearances(SlotRange range, const pb::TaskStatus& status) {
+  if (!LacksReports(range)) return true;
+  if (status.appearances().empty()) return false;
   int next = 0;
   for (uint32_t place = range.begin; place < range.end; ++place) {
     Slot& slot = slots_[place];
@@ -238,6 +245,7 @@ void JobBlocks::NoteAppearances(SlotRange range, const pb::TaskStatus& status) {
     --reports_missing_;
     expected_.AddSlot(slot.dataset, appearances, slot.first_number - first_number(place));
   }
+  return true;
 }
 
 JobBlocks::Holders JobBlocks::holders(uint32_t slot) const {
@@ -281,7 +289,6 @@ void JobBlocks::DescribeMixed(uint32_t slot, pb::BlockSource& source) const {
   mixed.set_excluded(excluded_[dataset].PackedAround(
       mixed.first_index(), mixed.first_index() + source.block().digest().records()));
   *mixed.mutable_stops() = mix_.sources(static_cast<int>(dataset)).stops();
-  mixed.set_witnessed(witnessed_[dataset]);
 }
 
 std::string JobBlocks::Describe(const Roster& roster, SlotRange range, WorkerId reader) {
@@ -290,6 +297,8 @@ std::string JobBlocks::Describe(const Roster& roster, SlotRange range, WorkerId 
   request.reserve(range.size() * kUsualBlockBytes);
   std::string block;
   std::set<const char*> dictionaries_sent;
+  // A witness reads all of a block, so a run that is made again has none.
+  const bool lacks_reports = LacksReports(range);
   for (uint32_t slot = range.begin; slot < range.end; ++slot) {
     datasets_[dataset(slot)]->Prefetch(index(slot));
   }
@@ -298,7 +307,10 @@ std::string JobBlocks::Describe(const Roster& roster, SlotRange range, WorkerId 
     blocks.Read(index(slot), *described_.mutable_block());
     described_.mutable_block()->mutable_blob()->clear_holders();
     described_.set_first_number(slots_[slot].first_number);
-    if (!mix_.sources().empty()) DescribeMixed(slot, described_);
+    if (!mix_.sources().empty()) {
+      DescribeMixed(slot, described_);
+      described_.mutable_mixed()->set_witnessed(lacks_reports && witnessed_[dataset(slot)]);
+    }
     described_.clear_format();
     if (in_place(slot)) *described_.mutable_format() = blocks.rest().format();
     described_.SerializeToString(&block);

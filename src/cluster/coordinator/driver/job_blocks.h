@@ -90,8 +90,9 @@ class JobBlocks {
   [[nodiscard]] bool witnessed() const { return reports_missing_ == 0; }
 
   // For a partition task that has made the run of `range`. Throws kInvalid if it has found a record
-  // without the holdout's key.
-  void NoteAppearances(SlotRange range, const pb::TaskStatus& status);
+  // without the holdout's key. False if an earlier driver had started it, and had needed no
+  // reports.
+  bool NoteAppearances(SlotRange range, const pb::TaskStatus& status);
 
   // Once the slots are witnessed.
   [[nodiscard]] const ExpectedOutput& expected() const { return expected_; }
@@ -132,6 +133,7 @@ class JobBlocks {
   [[nodiscard]] pb::Blob BlobOf(uint32_t slot) const;  // With its holders as last known.
   [[nodiscard]] std::string FileOf(uint32_t dataset, uint64_t index) const;
   [[nodiscard]] std::string_view DictionaryToSend(uint32_t slot) const;  // Or nothing.
+  [[nodiscard]] bool LacksReports(SlotRange range) const;
   void DescribeMixed(uint32_t slot, pb::BlockSource& source) const;
 
   std::vector<std::shared_ptr<const PackedDataset>> datasets_;

@@ -267,11 +267,10 @@ void RunPlanner::Publish(uint32_t wave) {
 
 void RunPlanner::Ended(const Attempt& attempt) {
   supply_->NoteEnded(attempt);
-  if (attempt.failure) {
+  if (attempt.failure || !slots_->NoteAppearances(attempt.slots(), attempt.status)) {
     Drop(attempt.slots());
   } else {
     table_.Finish(attempt.slots());
-    slots_->NoteAppearances(attempt.slots(), attempt.status);
     to_dispatch_.push_back(attempt.worker);
   }
 }

@@ -32,8 +32,8 @@ class BlockWitness {
   // The same for the first of the `rest`, which have these bytes. It takes them off.
   void SeeNext(SourceBlock& rest, std::string_view bytes);
 
-  // The records begin at `offset` in the blob. `room` is as large as they are. Blocks, and throws
-  // as the reader does.
+  // The records begin at `offset` in the blob. `room` is as large as any of them. Blocks, and
+  // throws as the reader does.
   void ReadAppearing(const SourceBlock& records, BlobReader& blob, uint64_t offset,
                      std::span<char> room);
 

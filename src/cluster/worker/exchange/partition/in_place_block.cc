@@ -13,12 +13,21 @@
 #include "records/files/posix_files.h"
 #include "records/files/storage.h"
 #include "records/files/watched_storage.h"
+#include "records/format/record_format.h"
 #include "records/input/megatron_files.h"
 #include "records/input/unit_reader.h"
 #include "runtime/base/checksum.h"
 
 namespace eshuf {
 namespace {
+
+// The user's files may be on a network, where a read of its own costs about as much as these bytes.
+constexpr uint64_t kRowReadBytes = 256 * kKiB;
+
+Error Changed(const pb::Extent& extent) {
+  return Error(ErrorKind::kInvalid, "{}: changed since it was added, at or after byte {}",
+               extent.file().path(), extent.begin());
+}
 
 Task<> ReadFiles(Host& host, std::function<void()> read) {
   const Result<> done = co_await Try(host.Offload(std::move(read)));
@@ -71,9 +80,7 @@ class BlockCheck {
     if (records_ == block_->digest().records() && crc == block_->blob().crc() &&
         (!tally_ || tally_->Message().sequence() == block_->digest().sequence()))
       return;
-    const pb::Extent& first = block_->in_place().extents(0);
-    throw Error(ErrorKind::kInvalid, "{}: changed since it was added, at or after byte {}",
-                first.file().path(), first.begin());
+    throw Changed(block_->in_place().extents(0));
   }
 
   [[nodiscard]] uint64_t records() const { return records_; }
@@ -99,7 +106,7 @@ Task<> AddWhole(Host& host, const pb::BlockSource& source, const PresentFiles& f
   check.Finish();
   const NumberedBlock records{
       .first_number = source.first_number(), .bytes = View(bytes), .sizes = sizes};
-  co_await maker.Add(records);
+  maker.Add(maker.InSource(records));
 }
 
 // For a block that was cut for larger workers. Each batch becomes a part of the run.
@@ -127,7 +134,7 @@ Task<> AddInBatches(Host& host, const pb::BlockSource& source, const PresentFile
     if (!batch) break;
     const NumberedBlock records{
         .first_number = first_number, .bytes = batch->bytes, .sizes = batch->sizes};
-    co_await maker.Add(records);
+    maker.Add(maker.InSource(records));
     co_await maker.Flush();
     CHECK(maker.Hold<char>(buffer.size()).data() == buffer.data());
   }
@@ -135,15 +142,67 @@ Task<> AddInBatches(Host& host, const pb::BlockSource& source, const PresentFile
   co_await maker.Flush();
 }
 
+// A block whose extents hold nothing but rows of one size. The block's CRC says nothing of single
+// rows, so a change that has kept a file's time shows only in the digest of the epoch.
+class RowBlock final : public SeekableBlock {
+ public:
+  static bool Fits(const pb::BlockSource& source) {
+    const pb::Digest& totals = source.block().digest();
+    uint64_t bytes = 0;
+    for (const pb::Extent& extent : source.block().in_place().extents()) {
+      bytes += extent.end() - extent.begin();
+    }
+    return bytes > 0 && bytes == totals.bytes() &&
+           bytes == totals.records() * MakeRecordFormat(source.format())->row_bytes();
+  }
+
+  RowBlock(Host& host, const pb::Block& block) : host_(&host), block_(&block) {}
+
+  Task<> ReadSizes(uint64_t /*first*/, std::span<uint32_t> sizes) override {
+    std::ranges::fill(sizes, block_->digest().bytes() / block_->digest().records());
+    co_return;
+  }
+
+  Task<> ReadPicked(std::span<const uint64_t> offsets, std::span<const uint32_t> sizes,
+                    std::span<char> into, std::span<char> /*buffer*/) override {
+    co_await ReadFiles(*host_, [&] {
+      uint64_t end = 0;  // Of the extent, in the block.
+      size_t next = 0;
+      for (const pb::Extent& extent : block_->in_place().extents()) {
+        end += extent.end() - extent.begin();
+        if (next == offsets.size() || offsets[next] >= end) continue;
+        const auto file = StorageFor(extent.file().path()).Open(extent.file());
+        for (; next < offsets.size() && offsets[next] < end; ++next) {
+          const std::span<char> row = into.subspan(next * sizes[next], sizes[next]);
+          if (file->Read(extent.end() - (end - offsets[next]), row) < row.size())
+            throw Changed(extent);
+        }
+        file->CheckUnchanged();
+      }
+    });
+  }
+
+ private:
+  Host* host_;
+  const pb::Block* block_;
+};
+
 }  // namespace
 
-Task<> AddInPlaceBlock(Host& host, const pb::BlockSource& source, RunMaker& maker) {
+Task<> AddInPlaceBlock(RunMaker& maker) {
+  Host& host = maker.host();
+  const pb::BlockSource& source = maker.source();
   const pb::Digest& totals = source.block().digest();
-  if (!maker.Fits(totals.records(), totals.bytes())) co_await maker.Flush();
-  const bool whole = maker.Fits(totals.records(), totals.bytes());
   PresentFiles files;
   const auto find = [&] { files = FindFiles(source.block().in_place(), totals.has_sequence()); };
   co_await ReadFiles(host, find);
+  if (!maker.has_witness() && files.rewritten.empty() &&
+      PaysToPick(maker.plan(), source, kRowReadBytes) && RowBlock::Fits(source)) {
+    RowBlock rows(host, source.block());
+    co_return co_await AddPicked(rows, maker);
+  }
+  if (!maker.Fits(totals.records(), totals.bytes())) co_await maker.Flush();
+  const bool whole = maker.Fits(totals.records(), totals.bytes());
   const Result<> added =
       co_await Try((whole ? AddWhole : AddInBatches)(host, source, files, maker));
   if (!added.Is(ErrorKind::kInvalid) || files.rewritten.empty()) co_return added.ThrowIfFailed();

@@ -6,9 +6,9 @@
 
 namespace eshuf {
 
-// Throws kUnavailable if it may be this worker's mount that fails, and otherwise kInvalid, since
-// another worker would find the same.
-Task<> AddInPlaceBlock(Host& host, const pb::BlockSource& source, RunMaker& maker);
+// For the block that the maker has begun. Throws kUnavailable if it may be this worker's mount that
+// fails, and otherwise kInvalid, since another worker would find the same.
+Task<> AddInPlaceBlock(RunMaker& maker);
 
 // Throws as AddInPlaceBlock does if one of the files gives no byte, unless that is an I/O error in
 // a folder that gives others. Of very many files it tries the first.

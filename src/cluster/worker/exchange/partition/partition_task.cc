@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <numeric>
 #include <utility>
 
 #include "cluster/protocol/task_memory.h"
@@ -44,16 +45,39 @@ Task<bool> WithOwnCopy(WorkerContext& worker, const pb::BlockSource& source,
   co_return done.ok();
 }
 
-// A block that was cut for larger workers is taken in stretches. `witness` may be null.
-Task<> AddStoredBlock(TaskContext& task, const pb::BlockSource& source, BlockWitness* witness,
-                      RunMaker& maker) {
-  WorkerContext& worker = task.worker;
-  const std::function<void(BlobReader&)> only_open = [](BlobReader& /*blob*/) {};
-  bool witness_reads = witness != nullptr && witness->ExpectsFew();
-  if (witness_reads) witness_reads = co_await WithOwnCopy(worker, source, only_open);
-  if (witness_reads) maker.Begin(source, nullptr);
+// Has the witness read for itself the few records that appear.
+Task<> Testify(WorkerContext& worker, StoredBlock& stored, BlockWitness& witness, RunMaker& maker) {
+  const pb::BlockSource& source = maker.source();
   const pb::Digest& totals = source.block().digest();
-  StoredBlock stored(worker, source, task.state.failed_holders);
+  if (maker.room() < totals.bytes()) co_await maker.Flush();
+  for (Stretch done; done.records < totals.records();) {
+    std::span<char> buffer = maker.Buffer();
+    const std::span<uint32_t> sizes = Carve<uint32_t>(
+        buffer, std::min(totals.records() - done.records, buffer.size() / sizeof(uint32_t)));
+    co_await stored.ReadSizes(done.records, sizes);
+    const NumberedBlock records{.first_number = source.first_number() + done.records,
+                                .sizes = sizes};
+    uint64_t bytes = 0;
+    size_t largest = 0;
+    const std::function<void(BlobReader&)> read = [&](BlobReader& blob) {
+      bytes = std::accumulate(sizes.begin(), sizes.end(), uint64_t{0});
+      largest = std::ranges::max_element(sizes) - sizes.begin();
+      if (sizes[largest] <= maker.room())
+        witness.ReadAppearing(maker.InSource(records), blob, done.bytes, maker.Unused());
+    };
+    if (!co_await WithOwnCopy(worker, source, read)) {
+      throw Error(ErrorKind::kNotFound, "this worker's copy of a block was lost as it was read");
+    }
+    if (sizes[largest] > maker.room())
+      maker.RefuseRecord(records.NumberOf(largest), sizes[largest]);
+    done = {.records = done.records + sizes.size(), .bytes = done.bytes + bytes};
+  }
+}
+
+// A block that was cut for larger workers is taken in stretches.
+Task<> AddAllRecords(StoredBlock& stored, RunMaker& maker) {
+  const pb::BlockSource& source = maker.source();
+  const pb::Digest& totals = source.block().digest();
   for (Stretch done; done.records < totals.records();) {
     const Stretch left{.records = totals.records() - done.records,
                        .bytes = totals.bytes() - std::min(totals.bytes(), done.bytes)};
@@ -66,31 +90,53 @@ Task<> AddStoredBlock(TaskContext& task, const pb::BlockSource& source, BlockWit
     const std::span<uint32_t> sizes = maker.Hold<uint32_t>(likely);
     co_await stored.ReadSizes(done.records, sizes);
     Stretch next;
-    co_await MoveBytes(worker.host, sizes.size(), [&] { next = LongestThatFits(sizes, maker); });
-    if (next.records == 0) {
-      throw Error(ErrorKind::kInvalid,
-                  "record {} has {}, which is more than a worker of {} can shuffle; raise --memory",
-                  source.first_number() + done.records, FormatSize(sizes.front()),
-                  FormatSize(worker.memory.total_bytes));
-    }
+    co_await MoveBytes(maker.host(), sizes.size(), [&] { next = LongestThatFits(sizes, maker); });
+    if (next.records == 0) maker.RefuseRecord(source.first_number() + done.records, sizes.front());
     const std::span<char> bytes = maker.Hold<char>(next.bytes);
     const NumberedBlock records{.first_number = source.first_number() + done.records,
                                 .bytes = View(bytes),
                                 .sizes = sizes.first(next.records)};
-    const std::function<void(BlobReader&)> testify = [&](BlobReader& blob) {
-      witness->ReadAppearing(maker.InSource(records), blob, done.bytes, bytes);
-    };
-    if (witness_reads && !co_await WithOwnCopy(worker, source, testify)) {
-      throw Error(ErrorKind::kNotFound, "this worker's copy of a block was lost as it was read");
-    }
     if (maker.ReadsOnce()) {
       maker.AddUnread(records, stored, done.bytes, bytes);
     } else {
-      const std::span<const uint8_t> wanted = co_await maker.Add(records);
-      co_await stored.ReadRecords(done.bytes, records.sizes, wanted, bytes);
+      co_await stored.Read(done.bytes, bytes);
+      maker.Add(maker.InSource(records));
     }
     done = {.records = done.records + next.records, .bytes = done.bytes + next.bytes};
   }
+}
+
+// Below a third, picking needs so much less memory that it pays even if it reads every page.
+bool PicksFromStored(const ExchangePlan& plan, const pb::BlockSource& source) {
+  return PaysToPick(plan, source, ShareToRead(plan, source) < 1.0 / 3 ? 0 : kPageBytes);
+}
+
+// `witness` may be null.
+Task<> AddStoredBlock(TaskContext& task, BlockWitness* witness, RunMaker& maker) {
+  const pb::BlockSource& source = maker.source();
+  StoredBlock stored(task.worker, source, task.state.failed_holders);
+  const std::function<void(BlobReader&)> only_open = [](BlobReader& /*blob*/) {};
+  if (witness != nullptr && witness->ExpectsFew()) {
+    if (co_await WithOwnCopy(task.worker, source, only_open)) {
+      co_await Testify(task.worker, stored, *std::exchange(witness, nullptr), maker);
+      maker.Begin(source, nullptr);
+    }
+  }
+  const bool picks = witness == nullptr && PicksFromStored(maker.plan(), source);
+  co_await (picks ? AddPicked(stored, maker) : AddAllRecords(stored, maker));
+}
+
+// What the task wants for the block. Of picked records, chance may give it some more than the mean.
+uint64_t BytesWanted(const ExchangePlan& plan, const pb::BlockSource& source) {
+  const pb::Digest& block = source.block().digest();
+  if (!source.block().has_in_place() && !source.mixed().witnessed() &&
+      PicksFromStored(plan, source)) {
+    const auto all = static_cast<double>(PickedBytesFor(block.records(), block.bytes()));
+    return static_cast<uint64_t>(1.25 * ShareToRead(plan, source) * all) + PickedBytesFor(0, 0);
+  }
+  return PartitionBytesFor(block.records(), block.bytes()) +
+         (source.has_mixed() ? PartitionBytesForRepeat(block.records(), source.mixed().repeat())
+                             : 0);
 }
 
 std::vector<CellRange> PlacesWanted(const pb::ExchangeJob& job, const pb::RunTask& request) {
@@ -118,13 +164,13 @@ Task<> MakeRun(TaskContext& task, const pb::RunTask& request) {
   uint64_t bytes = fixed;
   uint64_t bytes_min = fixed;
   for (const pb::BlockSource& source : request.blocks()) {
-    const pb::Digest& block = source.block().digest();
-    uint64_t more = PartitionBytesFor(block.records(), block.bytes());
-    if (source.has_mixed())
-      more += PartitionBytesForRepeat(block.records(), source.mixed().repeat());
+    const uint64_t more = BytesWanted(plan, source);
     bytes += more;
-    bytes_min = std::max(bytes_min, fixed + more);
+    // Nothing says how long a block's longest record is.
+    const uint64_t longest = PickedBytesFor(1, source.block().digest().bytes());
+    bytes_min = std::max(bytes_min, fixed + std::max(more, longest));
   }
+  bytes = std::max(bytes, bytes_min);
   std::unique_ptr<Counted> being_made;
   if (request.unsent_bytes_max() > 0) {
     const pb::ExchangeJob& job = task.state.job;
@@ -141,8 +187,8 @@ Task<> MakeRun(TaskContext& task, const pb::RunTask& request) {
                                       ? &witnesses.emplace_back(task.state.job.mix(), source)
                                       : nullptr;
     maker.Begin(source, witness);
-    co_await (source.block().has_in_place() ? AddInPlaceBlock(worker.host, source, maker)
-                                            : AddStoredBlock(task, source, witness, maker));
+    co_await (source.block().has_in_place() ? AddInPlaceBlock(maker)
+                                            : AddStoredBlock(task, witness, maker));
     maker.EndBlock();
   }
   KeptRun parts = co_await maker.Finish();
@@ -155,9 +201,16 @@ Task<> MakeRun(TaskContext& task, const pb::RunTask& request) {
 }
 
 bool IsMade(const JobState& state, const pb::RunTask& request) {
-  return std::ranges::all_of(PlacesWanted(state.job, request), [&](CellRange places) {
-    return state.runs.StateOf(SlotsOf(request.id()), places) == pb::PullReply::READY;
-  });
+  const SlotRange slots = SlotsOf(request.id());
+  const auto is_ready = [&](CellRange places) {
+    return state.runs.StateOf(slots, places) == pb::PullReply::READY;
+  };
+  const auto is_witnessed = [](const pb::BlockSource& source) {
+    return source.mixed().witnessed();
+  };
+  return std::ranges::all_of(PlacesWanted(state.job, request), is_ready) &&
+         (std::ranges::none_of(request.blocks(), is_witnessed) ||
+          !state.runs.AppearancesOf(slots).empty());
 }
 
 }  // namespace

@@ -33,6 +33,16 @@ bool RunMaker::Fits(uint64_t records, uint64_t bytes) const {
   return PartitionBytesFor(records, bytes) <= room();
 }
 
+void RunMaker::RefuseRecord(uint64_t number, uint64_t size) const {
+  throw Error(ErrorKind::kInvalid,
+              "record {} has {}, which is more than a worker of {} can shuffle; raise --memory",
+              number, FormatSize(size), FormatSize(task_->worker.memory.total_bytes));
+}
+
+std::span<char> RunMaker::Buffer() const {
+  return free_.subspan((free_.size() - kChunkBytes) / 16 * 16, kChunkBytes);
+}
+
 void RunMaker::Begin(const pb::BlockSource& source, BlockWitness* witness) {
   source_ = &source;
   excluded_ = NumberSet::Unpack(source.mixed().excluded());
@@ -66,28 +76,15 @@ SourceBlock RunMaker::InSource(const NumberedBlock& records) const {
                 .stops = StopsOf(mixed)}};
 }
 
-Task<std::span<const uint8_t>> RunMaker::Add(NumberedBlock records) {
-  const ExchangePlan& plan = *plan_;
-  SourceBlock block = InSource(records);
-  if (witness_ == nullptr && LeavesOutAny(plan, block)) {
-    const std::span<uint8_t> chosen = Hold<uint8_t>(records.sizes.size());
-    co_await task_->worker.host.Offload([&] { ChooseAny(plan, block, chosen); });
-    block.records.chosen = chosen;
-  }
-  records_ += records.sizes.size();
-  blocks_.push_back(block);
+void RunMaker::Add(SourceBlock records) {
+  records_ += records.records.sizes.size();
+  blocks_.push_back(std::move(records));
   witnesses_.push_back(witness_);
-  co_return block.records.chosen;
 }
 
 bool RunMaker::ReadsOnce() const {
-  const ExchangePlan& plan = *plan_;
-  if (!plan.wanted.all()) return false;
-  if (!plan.mix) return true;
-  return AppearancesMax(source_->mixed().repeat()) <= kFewAppearances &&
-         !plan.mix->holdout_by_content() &&
-         (witness_ != nullptr ||
-          !LeavesOutAny(plan, InSource({.first_number = source_->first_number()})));
+  return !plan_->mix || (AppearancesMax(source_->mixed().repeat()) <= kFewAppearances &&
+                         !plan_->mix->holdout_by_content());
 }
 
 void RunMaker::AddUnread(NumberedBlock records, StoredBlock stored, uint64_t offset,
@@ -155,7 +152,7 @@ Task<> RunMaker::WritePart(RunParts& parts) {
   run_.back().places = plan.wanted;
   if (!run_.back().on_disk) co_return co_await Scatter(part, scratch);
   for (auto& [sizes, unread] : std::exchange(unread_, {})) {
-    co_await WhileNaming(unread, unread.stored.ReadRecords(unread.offset, {}, {}, unread.room));
+    co_await WhileNaming(unread, unread.stored.Read(unread.offset, unread.room));
     if (unread.witness != nullptr)
       co_await worker.host.Offload([&] { unread.witness->SeeAll(unread.unseen); });
   }
@@ -181,6 +178,11 @@ Task<> RunMaker::Flush() {
 }
 
 Task<KeptRun> RunMaker::Finish() {
+  // Only a part says which places the run holds, so it has one even without records.
+  if (run_.empty() && blocks_.empty()) {
+    blocks_.emplace_back();
+    witnesses_.push_back(nullptr);
+  }
   co_await Flush();
   co_return std::move(run_);
 }

@@ -26,6 +26,18 @@ class RunMaker {
   [[nodiscard]] bool Fits(uint64_t records, uint64_t bytes) const;
   [[nodiscard]] uint64_t room() const;
 
+  [[nodiscard]] bool empty() const { return free_.size() == memory_.size(); }
+  [[noreturn]] void RefuseRecord(uint64_t number, uint64_t size) const;  // For its size.
+
+  [[nodiscard]] Host& host() const { return task_->worker.host; }
+  [[nodiscard]] const ExchangePlan& plan() const { return *plan_; }
+  [[nodiscard]] const pb::BlockSource& source() const { return *source_; }  // Of the latest Begin.
+
+  [[nodiscard]] std::span<char> Unused() const { return free_.first(room()); }
+
+  // kChunkBytes that only Flush needs.
+  [[nodiscard]] std::span<char> Buffer() const;
+
   // Room for sizes or bytes, which lasts until the next Flush.
   template <typename T>
   std::span<T> Hold(size_t count) {
@@ -37,13 +49,12 @@ class RunMaker {
   void Begin(const pb::BlockSource& source, BlockWitness* witness);
   void EndBlock();
 
+  [[nodiscard]] bool has_witness() const { return witness_ != nullptr; }
   [[nodiscard]] SourceBlock InSource(const NumberedBlock& records) const;
 
-  // Takes consecutive records, and returns a flag for each that says whether the run wants it, or
-  // no flags if it wants all. The bytes of those need only be there by the next Flush.
-  Task<std::span<const uint8_t>> Add(NumberedBlock records);
+  void Add(SourceBlock records);
 
-  // Whether all of the block's bytes are needed, and only after its records are chosen.
+  // Whether the block's bytes are needed only after its records are chosen.
   [[nodiscard]] bool ReadsOnce() const;
 
   // If so, instead of Add: for records that begin at `offset` in a stored block. Flush reads them,

@@ -9,35 +9,8 @@
 namespace eshuf {
 namespace {
 
-// A read of its own costs about as much as this many more bytes of a long one.
-constexpr uint64_t kSeekBytes = 16 * kKiB;
-
 // Nothing is read ahead of such a step, so it must be worth the wait.
 constexpr uint64_t kDirectStepBytes = (2 * kMiB) + kSectorBytes;
-
-void ReadWanted(BlobReader& blob, uint64_t offset, std::span<const uint32_t> sizes,
-                std::span<const uint8_t> wanted, std::span<char> into) {
-  const auto count = static_cast<uint64_t>(wanted.size() - std::ranges::count(wanted, 0));
-  if (wanted.empty() || count * kSeekBytes >= into.size()) {
-    blob.Read(offset, into);
-    return;
-  }
-  blob.ExpectScatteredReads();
-  uint64_t begin = 0;
-  uint64_t end = 0;
-  const auto read = [&] {
-    if (end > begin) blob.Read(offset + begin, into.subspan(begin, end - begin));
-  };
-  for (uint64_t index = 0, at = 0; index < sizes.size(); at += sizes[index++]) {
-    if (wanted[index] == 0) continue;
-    if (end == 0 || at - end > kPageBytes) {
-      read();
-      begin = at;
-    }
-    end = at + sizes[index];
-  }
-  read();
-}
 
 uint64_t TakeStep(std::span<const uint32_t>& sizes) {
   if (sizes.empty()) return kChunkBytes;
@@ -50,16 +23,33 @@ uint64_t TakeStep(std::span<const uint32_t>& sizes) {
 
 Task<> StoredBlock::ReadSizes(uint64_t first, std::span<uint32_t> sizes) {
   const uint64_t offset = source_->block().digest().bytes() + (first * sizeof(uint32_t));
-  return ReadRecords(offset, {}, {}, WritableBytesOf(sizes));
+  return Read(offset, WritableBytesOf(sizes));
 }
 
-Task<> StoredBlock::ReadRecords(uint64_t offset, std::span<const uint32_t> sizes,
-                                std::span<const uint8_t> wanted, std::span<char> into) {
-  const Result<> here = co_await Try(worker_->host.Offload([&] {
-    BlobReader blob(worker_->blobs, source_->block().blob());
-    ReadWanted(blob, offset, sizes, wanted, into);
-  }));
+Task<> StoredBlock::Read(uint64_t offset, std::span<char> into) {
+  const Result<> here = co_await Try(worker_->host.Offload(
+      [&] { BlobReader(worker_->blobs, source_->block().blob()).Read(offset, into); }));
   if (!here.ok()) co_await ReadRemote(offset, into);
+}
+
+Task<> StoredBlock::ReadPicked(std::span<const uint64_t> offsets, std::span<const uint32_t> sizes,
+                               std::span<char> into, std::span<char> buffer) {
+  const Result<> here = co_await Try(worker_->host.Offload([&] {
+    BlobReader(worker_->blobs, source_->block().blob()).ReadScattered(offsets, sizes, into, buffer);
+  }));
+  if (here.ok()) co_return;
+  // One call to a holder fetches all the records that lie within a buffer's length.
+  for (size_t begin = 0, end = 1; begin < offsets.size(); begin = end++) {
+    const auto bytes_to = [&](size_t last) { return offsets[last] + sizes[last] - offsets[begin]; };
+    while (end < offsets.size() && bytes_to(end) <= buffer.size()) ++end;
+    const std::span<char> read = (end == begin + 1 ? into : buffer).first(bytes_to(end - 1));
+    if (!read.empty()) co_await ReadRemote(offsets[begin], read);
+    for (size_t index = begin; index < end; ++index) {
+      if (end > begin + 1)
+        View(read).copy(into.data(), sizes[index], offsets[index] - offsets[begin]);
+      into = into.subspan(sizes[index]);
+    }
+  }
 }
 
 Task<> StoredBlock::ReadInSteps(uint64_t offset, std::span<const uint32_t> sizes,

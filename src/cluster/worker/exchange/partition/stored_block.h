@@ -9,11 +9,12 @@
 #include "cluster/protocol/exchange.pb.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/worker/context.h"
+#include "cluster/worker/exchange/partition/picking.h"
 #include "shuffle/chunk_writer.h"
 
 namespace eshuf {
 
-class StoredBlock {
+class StoredBlock final : public SeekableBlock {
  public:
   // Holders that fail are added to `failed_holders`, and those in it are asked last. Otherwise each
   // read of a long task would first wait for the same dead one.
@@ -21,13 +22,11 @@ class StoredBlock {
               std::set<WorkerId>& failed_holders)
       : worker_(&worker), source_(&source), failed_holders_(&failed_holders) {}
 
-  // Of the records from index `first` on.
-  Task<> ReadSizes(uint64_t first, std::span<uint32_t> sizes);
+  Task<> ReadSizes(uint64_t first, std::span<uint32_t> sizes) override;
+  Task<> ReadPicked(std::span<const uint64_t> offsets, std::span<const uint32_t> sizes,
+                    std::span<char> into, std::span<char> buffer) override;
 
-  // `into` stands for the bytes from `offset` on, which are records of these sizes. If few of them
-  // are `wanted`, the others may be left unread. Without flags, all are wanted.
-  Task<> ReadRecords(uint64_t offset, std::span<const uint32_t> sizes,
-                     std::span<const uint8_t> wanted, std::span<char> into);
+  Task<> Read(uint64_t offset, std::span<char> into);
 
   // Gives `sink` as many bytes from `offset` on as `room` has, on another thread. From this
   // worker's disk they come in steps that stay in the processor's cache.

@@ -34,7 +34,7 @@ class KeptRunTest : public testing::Test {
     KeptRun run;
     for (const uint64_t first : {0U, kRecords}) {
       std::vector<uint8_t> chosen(kRecords);
-      ChooseAny(plan, {.records = {.first_number = first}}, chosen);
+      ChooseAppearance(plan, {.records = {.first_number = first}}, 0, chosen);
       const std::vector<NumberedBlock> blocks{
           {.first_number = first, .bytes = bytes_, .sizes = sizes_, .chosen = chosen}};
       run.push_back(
