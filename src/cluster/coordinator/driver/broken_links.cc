@@ -4,7 +4,18 @@
 #include <ranges>
 #include <tuple>
 
+#include "cluster/protocol/timing.h"
+
 namespace eshuf {
+
+void BrokenLinks::Note(WorkerId puller, WorkerId source, Instant now, Duration patience) {
+  const Link link{puller, source};
+  Reports& reports = reported_.try_emplace(link, now, now).first->second;
+  reports.last = now;
+  const bool is_known = avoided_.contains(puller) || avoided_.contains(source);
+  const Duration more = patience * (is_known ? 0 : std::ssize(avoided_));
+  if (now - reports.first >= patience + more) noted_[link] = now;
+}
 
 void BrokenLinks::Forget(WorkerId worker) {
   std::erase_if(noted_, [worker](const auto& noted) {
@@ -15,6 +26,8 @@ void BrokenLinks::Forget(WorkerId worker) {
 
 const std::set<WorkerId>& BrokenLinks::ToAvoid(Instant now) {
   std::erase_if(noted_, [now](const auto& link) { return now - link.second > kMemory; });
+  std::erase_if(reported_,
+                [now](const auto& link) { return now - link.second.last > kTaskPauseMax; });
   const std::set<WorkerId> before = std::exchange(avoided_, {});
   std::map<WorkerId, std::set<WorkerId>> other_ends;
   std::set<WorkerId> sources;

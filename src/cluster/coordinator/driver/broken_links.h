@@ -17,7 +17,10 @@ class BrokenLinks {
   // A link that is not used cannot show that it is mended, so it is tried again after this long.
   static constexpr Duration kMemory = 30s;
 
-  void Note(WorkerId puller, WorkerId source, Instant now) { noted_[{puller, source}] = now; }
+  // For each report of a puller that a source does not answer it. On a busy network single pairs
+  // stall for seconds, so the link is broken only once such reports have gone on for `patience`.
+  // Each worker that is already avoided adds to that, so a network that ails all over costs few.
+  void Note(WorkerId puller, WorkerId source, Instant now, Duration patience = 0s);
 
   // For a worker that has turned out to be silent itself.
   void Forget(WorkerId worker);
@@ -29,7 +32,13 @@ class BrokenLinks {
  private:
   using Link = std::pair<WorkerId, WorkerId>;
 
-  std::map<Link, Instant> noted_;
+  struct Reports {
+    Instant first;
+    Instant last;
+  };
+
+  std::map<Link, Reports> reported_;
+  std::map<Link, Instant> noted_;  // The broken ones.
   std::set<WorkerId> avoided_;
 };
 

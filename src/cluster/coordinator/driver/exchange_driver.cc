@@ -137,7 +137,7 @@ void ExchangeDriver::Review() {
   reviewed_ = fleet_.host.Now();
   const std::set<WorkerId> stragglers = segments_.Measure(!runs_.complete());
   crew_.set_usual_stall(std::max(segments_.speeds().usual_stall(), lateness_.usual_stall()));
-  crew_.Review(lateness_.Judge(attempts_.UnderWay(), stragglers));
+  crew_.Review(lateness_.Judge(attempts_.UnderWay(), stragglers, segments_.time_left()));
   runs_.Review();
   segments_.Review();
   // Order tasks must not keep other jobs out while a block is out of reach, or its run has no room.

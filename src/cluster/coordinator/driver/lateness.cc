@@ -18,6 +18,7 @@ namespace {
 constexpr double kPullersForEachVote = 8;
 
 constexpr Duration kPatienceMax = 5s;
+constexpr Duration kWaitForEachMachine = 20ms;
 
 // A move of its runs ends a source's lateness at once, so this is what is remembered of it.
 // One such verdict keeps a slow machine a suspect for about 20 s, and so out of the next jobs.
@@ -51,7 +52,7 @@ void Lateness::NoteDelivered(const Attempt& attempt) {
 }
 
 Crew::Verdicts Lateness::Judge(std::span<const Attempt* const> under_way,
-                               std::set<WorkerId> stragglers) {
+                               std::set<WorkerId> stragglers, Duration time_left) {
   for (const WorkerId worker : fleet_.roster.late()) Observation(worker);
   MeasurePulls(under_way);
   MeasureRuns(under_way);
@@ -64,7 +65,7 @@ Crew::Verdicts Lateness::Judge(std::span<const Attempt* const> under_way,
   SpreadOverMachines(late);
   KeepWithinBudget(late);
   Charge(late);
-  AvoidBrokenLinks(under_way, late);
+  AvoidBrokenLinks(under_way, time_left, late);
   judged_ = fleet_.host.Now();
   return late;
 }
@@ -132,14 +133,18 @@ void Lateness::MeasurePulls(std::span<const Attempt* const> under_way) {
 }
 
 // That needs no budget, since there is nothing to wait for.
-void Lateness::AvoidBrokenLinks(std::span<const Attempt* const> under_way, Crew::Verdicts& late) {
+void Lateness::AvoidBrokenLinks(std::span<const Attempt* const> under_way, Duration time_left,
+                                Crew::Verdicts& late) {
   const Instant now = fleet_.host.Now();
+  // The other pairs go on meanwhile, and doing without a worker costs more in a larger cluster.
+  const Duration patience = std::min<Duration>(
+      (time_left / 4) + (kWaitForEachMachine * fleet_.roster.Machines()), 2 * kPullPatience);
   for (const Attempt* attempt : under_way) {
     for (const WorkerId source : IdsIn<WorkerId>(attempt->status.cut_off_from())) {
       // One that has just come back may not have been asked since.
       const Member* const member = fleet_.roster.Find(source);
       if (member != nullptr && member->live && attempt->heard - member->steady_since > kDeadAfter) {
-        broken_links_.Note(attempt->worker, source, attempt->heard);
+        broken_links_.Note(attempt->worker, source, attempt->heard, patience);
       }
     }
   }

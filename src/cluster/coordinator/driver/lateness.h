@@ -27,7 +27,8 @@ class Lateness {
   void NoteDelivered(const Attempt& attempt);
 
   // `stragglers` are late with their order tasks.
-  Crew::Verdicts Judge(std::span<const Attempt* const> under_way, std::set<WorkerId> stragglers);
+  Crew::Verdicts Judge(std::span<const Attempt* const> under_way, std::set<WorkerId> stragglers,
+                       Duration time_left);
 
   [[nodiscard]] Duration usual_stall() const { return runs_.usual_stall(); }
 
@@ -37,7 +38,8 @@ class Lateness {
   void MeasureRuns(std::span<const Attempt* const> under_way);
   void MeasurePulls(std::span<const Attempt* const> under_way);
   Crew::Verdicts Verdicts();
-  void AvoidBrokenLinks(std::span<const Attempt* const> under_way, Crew::Verdicts& late);
+  void AvoidBrokenLinks(std::span<const Attempt* const> under_way, Duration time_left,
+                        Crew::Verdicts& late);
   void SpreadOverMachines(Crew::Verdicts& late) const;
   void KeepWithinBudget(Crew::Verdicts& late);
   [[nodiscard]] double ScoreForLateRuns(WorkerId worker) const;

@@ -32,7 +32,7 @@ class LateRuns : public testing::Test {
       puller.status.add_stuck_on(kSource);
       crew[puller.worker].owes_since.fill(now);
     }
-    while (!lateness.Judge(under_way, {}).contains(kSource)) {
+    while (!lateness.Judge(under_way, {}, 0s).contains(kSource)) {
       cluster_.host->Run(cluster_.host->Sleep(1ms));
     }
   }

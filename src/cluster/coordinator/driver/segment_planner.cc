@@ -20,12 +20,15 @@ constexpr TaskKind kOrder = pb::TaskId::ORDER;
 // would.
 constexpr Duration kStartPatience = 1s;
 
-// A split must gain this share of the whole job's time, and as much more as splits have wasted. So
+// A split must gain this share of the whole job's time, and more once splits have wasted much. So
 // they become rare before their waste can keep a job from ending.
 constexpr double kGainMin = 0.03;
 
 // Reading all waves again for a few places takes about this share of the whole job's time.
-constexpr double kRescanShare = 0.2;
+constexpr double kRescanShare = 0.25;
+
+// Beyond this share of the work, its pace is only that of the last workers.
+constexpr double kMostDone = 0.8;
 
 // A worker keeps two descriptors open for each segment that it is making.
 constexpr uint64_t kSharesMax = 3;
@@ -147,11 +150,10 @@ std::set<WorkerId> SegmentPlanner::Measure(bool runs_missing) {
   if (most_done_ == 0 && attempts_->Orders().empty()) began_ = now;
   if (const double done = 1 - (cells_left / cells_wanted_); done > most_done_) {
     most_done_ = done;
-    lap_ = Seconds(now - began_) / done;
+    if (done < kMostDone || lap_ == 0) lap_ = Seconds(now - began_) / done;
   }
   speeds_.Follow(attempts_->Orders(), {.now = now,
                                        .horizon = std::max(horizon_, lap_ * (1 - most_done_)),
-                                       .memory = std::max(horizon_, lap_ / 3),
                                        .slack = Seconds(fleet_.slack()),
                                        .wait_share = crew_->WaitShare(),
                                        .crowded = crew_->crowded(),
@@ -235,11 +237,11 @@ std::vector<CellRange> SegmentPlanner::UnitsOf(CellRange range) const {
   return CutEvenly(range, cells, job_->has_waves() ? job_->waves().segments() : cells);
 }
 
-// The time in which the receivers were idle was the senders', who have to read all waves again.
+// If the receivers are mostly idle, it is reading the waves that takes the time.
 double SegmentPlanner::RescanSeconds() const {
   if (!job_->has_waves() || capacity_ == 0) return 0;
   const double busy = cells_wanted_ / capacity_;
-  return (kRescanShare * busy) + (most_done_ * std::max(lap_ - busy, 0.0));
+  return std::max(kRescanShare * busy, most_done_ * (lap_ - (2 * busy)));
 }
 
 // For a worker that will not end its task, whatever its speed has been.
@@ -286,7 +288,7 @@ SegmentPlanner::Survey SegmentPlanner::LookAhead() const {
   outlook.end_min = horizon_;
   outlook.rescan = RescanSeconds();
   outlook.gain_min = Seconds(kLateMargin + speeds_.usual_stall()) +
-                     (lap * (kGainMin + (cells_wasted_ / cells_wanted_)));
+                     (lap * (kGainMin + (2 * std::pow(cells_wasted_ / cells_wanted_, 2))));
   boost::unordered_flat_map<uint64_t, size_t> indexes(eligible);
   for (const Member* worker : survey.workers) indexes.emplace(worker->id(), indexes.size());
   std::vector<uint64_t>& memory_taken = survey.memory_taken;
@@ -307,13 +309,17 @@ SegmentPlanner::Survey SegmentPlanner::LookAhead() const {
                              .done = speeds_.DoneBy(*attempt),
                              .narrows = job_->has_waves()});
   }
+  const bool all_stall = std::ranges::all_of(crew_->Eligible(), [this](const Member* one) {
+    return speeds_.stalled().contains(one->id());
+  });
   for (size_t index = 0; const Member* worker : survey.workers) {
     const auto [speed, speed_max, delay] = speeds_.Of(worker->id());
-    outlook.workers.push_back(
-        {.speed = speed / unit,
-         .speed_max = speed_max / unit,
-         .delay = delay,
-         .room = index < eligible ? RoomOf(*worker, memory_taken[index]) : 0});
+    outlook.workers.push_back({.speed = speed / unit,
+                               .speed_max = speed_max / unit,
+                               .delay = delay,
+                               .room = index < eligible && (delay == 0 || all_stall)
+                                           ? RoomOf(*worker, memory_taken[index])
+                                           : 0});
     ++index;
   }
   return survey;

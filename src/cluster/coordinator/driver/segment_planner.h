@@ -72,6 +72,9 @@ class SegmentPlanner {
   [[nodiscard]] bool complete() const { return made_.cells() == cells_wanted_ && open_.empty(); }
   [[nodiscard]] bool all_given() const { return waiting_.empty() && unowned_.empty(); }
   [[nodiscard]] double fraction() const;
+  [[nodiscard]] Duration time_left() const {
+    return std::chrono::duration_cast<Duration>(1s * std::min(horizon_, 1e6));
+  }
   [[nodiscard]] const Speeds& speeds() const { return speeds_; }
   [[nodiscard]] double cell_bytes() const { return cell_bytes_; }
 

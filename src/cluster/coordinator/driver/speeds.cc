@@ -16,8 +16,10 @@ constexpr double kStallSpeed = 0.25;
 // Waiting costs little while the job has far to go. A stall may last this share of the time left.
 constexpr double kPatienceShare = 0.2;
 
-// A stall that has outlasted the patience is expected to last so many times as long again.
-constexpr double kStallGrowth = 8;
+// A stall that has outlasted the patience is expected to last so many times as long again. A worker
+// that answers is more likely to get on than a silent one.
+constexpr double kStallGrowth = 3;
+constexpr double kSilenceGrowth = 8;
 
 // A stall is remembered for so many times its length.
 constexpr double kStallMemory = 30;
@@ -75,6 +77,7 @@ void Speeds::Note(const Attempt& attempt) {
   if (attempt.started || status.done()) {
     news.seconds_idle = std::max(std::min(news.seconds_idle.value_or(idle), idle), 0.0);
   }
+  news.has_work_left |= gain > 0 || seen->done < 1;
 }
 
 void Speeds::NoteEnded(const Attempt& attempt) {
@@ -84,7 +87,7 @@ void Speeds::NoteEnded(const Attempt& attempt) {
 }
 
 // A silence puts a worker behind, but says nothing of its speed. Nor does a wait for memory.
-void Speeds::Count(Track& track, const News& news, const Setting& setting) {
+void Speeds::Count(Track& track, const News& news, const Setting& setting) const {
   const Instant from = std::max(track.counted, news.begun);
   track.counted = std::max(from, news.heard);
   track.silence = std::max(Seconds(setting.now - track.counted) - Seconds(kStatusWait), 0.0);
@@ -96,11 +99,13 @@ void Speeds::Count(Track& track, const News& news, const Setting& setting) {
   }
   const double busy = std::max(passed - *news.seconds_idle, 0.0);
   const double explained = track.usual.cells > 0 ? news.cells / track.usual.Speed() : 0;
-  track.lately.Add({news.cells, std::min(busy, std::max(explained, kAnswerTime))});
+  if (news.has_work_left)
+    track.lately.Add({news.cells, std::min(busy, std::max(explained, kAnswerTime))});
   track.stall += busy;
   const Effort all = track.Total();
   if (track.lately.cells <= kStallSpeed * all.Speed() * track.lately.seconds) return;
-  track.longest = std::max(track.longest, std::exchange(track.stall, 0));
+  track.longest =
+      std::max(track.longest, std::exchange(track.stall, 0) - (work_.visible_share * busy));
   track.usual = all;
   track.lately = {};
 }
@@ -110,7 +115,8 @@ void Speeds::Follow(std::span<const Attempt* const> tasks, const Setting& settin
   const double passed = Seconds(setting.now - followed_.value_or(setting.now));
   followed_ = setting.now;
   crowded_ = setting.crowded;
-  const double kept = std::exp(-passed / std::max(setting.memory + usual_stall_, kMemoryMin));
+  const double kept = std::exp(
+      -passed / std::max((setting.horizon / 2) + (kTimesPlausibleMax * usual_stall_), kMemoryMin));
   all_.Fade(std::exp(-passed / kMemoryMin));
   all_.seconds += passed;
   for (auto& [worker, track] : tracks_) {
@@ -124,7 +130,7 @@ void Speeds::Follow(std::span<const Attempt* const> tasks, const Setting& settin
     } else {
       // A worker without tasks cannot show that it has recovered, so its stall just fades.
       track.stall += std::exchange(track.silence, 0);
-      track.stall = std::max(track.stall - (passed / kStallGrowth), 0.0);
+      track.stall = std::max(track.stall - (passed / kSilenceGrowth), 0.0);
       if (track.stall == 0) track.lately = {};
     }
   }
@@ -163,16 +169,18 @@ Speeds::Forecast Speeds::Of(WorkerId worker) const {
   const Track none;
   const Track& track = found != tracks_.end() ? found->second : none;
   const double least = median_ / 1e6;
-  const double doubt = usual_stall_ + kMargin + (work_.step / median_);
+  const double doubt = usual_stall_ + kMargin;
   const auto [cells, seconds] = track.Total();
   const double speed =
       std::clamp((cells + (median_ * doubt)) / (seconds + doubt), least, kSpeedupMax * median_);
-  const double most = (cells + (median_ * doubt)) / std::max(seconds, doubt / kSpeedupMax);
+  const double most =
+      seconds > doubt ? (cells + work_.step) / (seconds - doubt) : kSpeedupMax * median_;
   // The part of a task that does not show is a guess.
   const double spread = (2 - work_.visible_share) * (crowded_ ? kCrowdSpread : 1);
+  const double overdue = std::max(track.stall + track.silence - patience_, 0.0);
   return {.speed = speed,
           .speed_max = std::max(most, speed) * spread,
-          .delay = kStallGrowth * std::max(track.stall + track.silence - patience_, 0.0)};
+          .delay = overdue * (track.silence > kMargin ? kSilenceGrowth : kStallGrowth)};
 }
 
 }  // namespace eshuf

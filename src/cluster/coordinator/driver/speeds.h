@@ -28,7 +28,6 @@ class Speeds {
   struct Setting {
     Instant now;
     double horizon = 0;     // The seconds that the job still needs.
-    double memory = 0;      // Measurements fade over so many seconds.
     double slack = 0;       // In seconds.
     double wait_share = 0;  // Of the time before a task starts, so much counts as a stall.
     bool crowded = false;
@@ -88,6 +87,7 @@ class Speeds {
   struct News {
     double cells = 0;
     std::optional<double> seconds_idle;  // Of the busiest task that has started.
+    bool has_work_left = false;          // Otherwise it only stores its last parts.
     Instant begun = Instant::max();
     Instant heard;
   };
@@ -107,7 +107,7 @@ class Speeds {
   };
 
   void Note(const Attempt& attempt);
-  static void Count(Track& track, const News& news, const Setting& setting);
+  void Count(Track& track, const News& news, const Setting& setting) const;
   void Compare(const Setting& setting);
 
   Work work_;

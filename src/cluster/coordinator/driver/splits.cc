@@ -22,7 +22,8 @@ uint64_t Sum(const std::vector<uint32_t>& units) {
 
 class Splitter {
  public:
-  explicit Splitter(const Outlook& outlook) : outlook_(&outlook), left_(outlook.workers.size()) {
+  Splitter(const Outlook& outlook, double gain_min)
+      : outlook_(&outlook), gain_min_(gain_min), left_(outlook.workers.size()) {
     for (const Outlook::Task& task : outlook.tasks) {
       CHECK(task.units > 0 && task.done >= 0 && task.done <= 1);
       left_.at(task.worker) += task.units * (1 - task.done);
@@ -61,7 +62,7 @@ class Splitter {
 
   [[nodiscard]] bool IsDonor(size_t worker, double end) const {
     const Outlook::Worker& one = outlook_->workers[worker];
-    return one.delay + (left_[worker] / one.speed_max) > end + outlook_->gain_min;
+    return one.delay + (left_[worker] / one.speed_max) > end + gain_min_;
   }
 
   [[nodiscard]] uint32_t UnitsTakenBy(size_t worker, double end) const {
@@ -99,7 +100,7 @@ class Splitter {
       late = std::max(late, EndOf(worker, outlook_->workers[worker].room + 1.0));
     }
     if (!KeptFor(late)) return late;
-    while (late - early > kPrecision * (late + outlook_->gain_min + kPrecision)) {
+    while (late - early > kPrecision * (late + gain_min_ + kPrecision)) {
       const double middle = std::midpoint(early, late);
       (KeptFor(middle) ? late : early) = middle;
     }
@@ -127,6 +128,7 @@ class Splitter {
   }
 
   const Outlook* outlook_;
+  double gain_min_;
   std::vector<double> left_;      // Units, by worker.
   std::vector<uint32_t> whole_;   // Units, by task.
   std::vector<size_t> may_give_;  // Tasks, those with the least done first.
@@ -134,6 +136,12 @@ class Splitter {
 
 }  // namespace
 
-Splits PlanSplits(const Outlook& outlook) { return Splitter(outlook).Plan(); }
+// Each round of splits makes waves come again, and gives the heirs one more task. So once a round
+// is due, the workers that would need the next one join it.
+Splits PlanSplits(const Outlook& outlook) {
+  Splits splits = Splitter(outlook, outlook.gain_min).Plan();
+  if (Sum(splits.taken) <= outlook.units_unowned) return splits;
+  return Splitter(outlook, outlook.gain_min / 3).Plan();
+}
 
 }  // namespace eshuf
