@@ -62,7 +62,9 @@ void RunPlacer::BeginRound() {
 
 bool RunPlacer::has_paused() const { return steps_in_round_ >= kStepsInARound; }
 
-std::vector<RunPlacer::Stretch> RunPlacer::Place(std::span<const SlotRange> gaps, bool is_new) {
+std::vector<RunPlacer::Stretch> RunPlacer::Place(std::span<const SlotRange> gaps, bool is_new,
+                                                 double slot_load) {
+  slot_load_ = slot_load;
   uint64_t slots = 0;
   for (const SlotRange gap : gaps) slots += gap.size();
   if (is_new && slots > 0) ShareOut(slots);
@@ -97,8 +99,8 @@ void RunPlacer::MeasureQueues() {
     const WorkerId worker = member->id();
     const double unsent = SlotsUnsent(worker);
     reports.push_back({.worker = worker,
-                       .queued = table_->SlotsOwed(worker) + unsent,
-                       .sent = static_cast<double>(table_->SlotsMade(worker)) - unsent});
+                       .queued = table_->LoadOwed(worker) + unsent,
+                       .sent = table_->LoadMade(worker) - unsent});
   }
   queues_.Measure(reports);
 }
@@ -112,7 +114,7 @@ double RunPlacer::SlotsUnsent(WorkerId worker) const {
 }
 
 double RunPlacer::SlotsQueued(WorkerId worker) const {
-  return table_->SlotsOwed(worker) + SlotsUnsent(worker);
+  return table_->LoadOwed(worker) + SlotsUnsent(worker);
 }
 
 int64_t RunPlacer::Lead(WorkerId worker) const {
@@ -165,8 +167,10 @@ WorkerId RunPlacer::DealOut(uint32_t slot, std::span<const WorkerId> readers, De
   const WorkerId reader = readers[turn % readers.size()];
   if (!IsBehind(reader)) return reader;
   const auto after = [&](size_t steps) { return readers[(turn + steps) % readers.size()]; };
-  return std::ranges::min(std::views::iota(0UL, kReadersCompared) | std::views::transform(after),
-                          {}, std::bind_front(&SenderQueues::WavesToSend, &queues_));
+  const WorkerId quickest =
+      std::ranges::min(std::views::iota(0UL, kReadersCompared) | std::views::transform(after), {},
+                       std::bind_front(&SenderQueues::WavesToSend, &queues_));
+  return queues_.IsClearlyQuicker(quickest, reader) ? quickest : reader;
 }
 
 // Nearly all blocks go to their home, and this spares asking Choose about each. Returns the first
@@ -190,11 +194,16 @@ WorkerId RunPlacer::Choose(uint32_t slot, std::span<const WorkerId> holders, Wor
   const WorkerId home = slots_->home(slot);
   const auto counted = static_cast<int64_t>(slots_->bytes(slot));
   const bool fits_home = Lead(home) < counted;
-  const WorkerId holder = std::ranges::min(holders, {}, [&](WorkerId worker) {
-    const double behind_by = IsBehind(worker) ? queues_.WavesToSend(worker) : 0;
-    return std::tuple(crew_->Rank(worker), behind_by, worker != home || !fits_home,
+  WorkerId holder = std::ranges::min(holders, {}, [&](WorkerId worker) {
+    return std::tuple(crew_->Rank(worker), worker != home || !fits_home,
                       Lead(worker) - (worker == home ? counted : 0), worker != home);
   });
+  if (in_waves_) {
+    const WorkerId quickest = std::ranges::min(holders, {}, [this](WorkerId worker) {
+      return std::tuple(crew_->Rank(worker), queues_.WavesToSend(worker));
+    });
+    if (queues_.IsClearlyQuicker(quickest, holder)) holder = quickest;
+  }
   if (!crew_->IsOutgrown(holder)) return FindSeated(holder, previous);
   const WorkerId larger = FindRoom(slot, 0, kNobody);
   return larger != kNobody ? larger : holder;
@@ -286,7 +295,7 @@ void RunPlacer::Give(const Stretch& stretch) {
   if (!in_waves_) crew_->room().Take(worker, RunBytes(range));
   const auto bytes = static_cast<int64_t>(slots_->bytes(range));
   leads_[worker] += bytes;
-  queues_.Give(worker, range.size());
+  queues_.Give(worker, slot_load_ * range.size());
   if (!slots_->in_place(range.begin)) leads_[slots_->home(range.begin)] -= bytes;
   ++steps_in_round_;
 }

@@ -35,8 +35,8 @@ class RunPlacer {
 
   // Places the gaps of one wave, which `is_new` the first time after it has opened. Throws as the
   // supply does. It takes disk space for the runs of a job of one wave, and leaves out the blocks
-  // that are awaited or find no room.
-  std::vector<Stretch> Place(std::span<const SlotRange> gaps, bool is_new);
+  // that are awaited or find no room. See PlannedRun for `slot_load`.
+  std::vector<Stretch> Place(std::span<const SlotRange> gaps, bool is_new, double slot_load = 1);
 
   // For a run that must be placed again.
   void TakeBack(SlotRange range, WorkerId worker);
@@ -106,6 +106,7 @@ class RunPlacer {
   bool thin_ = false;
   bool lacks_room_ = false;
   SenderQueues queues_{stripe_slots_};
+  double slot_load_ = 1;  // Of the wave that is being placed.
   uint32_t steps_in_round_ = 0;
   size_t first_reader_;  // It is any, or each attempt would try the same mounts.
   size_t next_reader_ = first_reader_;

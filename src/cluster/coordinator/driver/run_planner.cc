@@ -18,6 +18,9 @@ constexpr size_t kStartsInARound = 1000;
 // has one more, so that the driver's news may be late.
 constexpr uint32_t kStripesInHand = 2;
 
+// A run of very few places still costs its sender about this share of a whole one.
+constexpr double kScanLoad = 0.125;
+
 // What the list of an open wave takes of every worker's heap, for each of its runs.
 constexpr uint64_t kListedRunBytes = 16;
 
@@ -80,6 +83,7 @@ void RunPlanner::Add(SlotRange range, WorkerId worker, bool done) {
   if (!table_.Add({.slots = range,
                    .worker = worker,
                    .bytes = placer_.RunBytes(range),
+                   .load = DetailsOf(WaveOf(waves_, range.begin)).slot_load * range.size(),
                    .placed = fleet_.host.Now(),
                    .done = done})) {
     return;
@@ -199,7 +203,9 @@ void RunPlanner::FillGaps() {
   for (const uint32_t wave : window_.open()) {
     if (placer_.has_paused()) break;
     const bool is_new = new_waves_.erase(wave) > 0;
-    for (const auto& [stretch, worker] : placer_.Place(table_.Gaps(wave), is_new)) {
+    const std::vector<SlotRange> gaps = table_.Gaps(wave);
+    if (gaps.empty()) continue;
+    for (const auto& [stretch, worker] : placer_.Place(gaps, is_new, DetailsOf(wave).slot_load)) {
       for (const SlotRange run : CutRuns(stretch, most, fixed_bytes_, to_cut)) {
         Add(run, worker, false);
       }
@@ -213,7 +219,7 @@ void RunPlanner::FillGaps() {
 
 // A run for most places is made for all, which is quicker. So is one for none: it is made for the
 // reports on its blocks, or before the job's turn.
-const std::string& RunPlanner::DetailsOf(uint32_t wave) {
+const RunPlanner::Details& RunPlanner::DetailsOf(uint32_t wave) {
   const auto [entry, is_new] = details_.try_emplace(wave);
   if (!is_new || !places_lacking_) return entry->second;
   pb::RunTask details;
@@ -228,7 +234,9 @@ const std::string& RunPlanner::DetailsOf(uint32_t wave) {
     details.set_unsent_bytes_max(
         ShareStart(slots_->bytes(), stripes * waves_.stripe_slots(), slots_->size()) + 1);
   }
-  return entry->second = details.SerializeAsString();
+  const double share = details.wanted().empty() ? 1 : 1.0 * places / cells_;
+  return entry->second = {.task = details.SerializeAsString(),
+                          .slot_load = std::max(share, kScanLoad)};
 }
 
 // One more than fit, so that the next is ready when memory is. In waves a worker has its whole
@@ -246,7 +254,7 @@ bool RunPlanner::StartTask(WorkerId worker) {
     details.set_awaited(attempts_->Count(pb::TaskId::ORDER) > 0);
     details.AppendToString(&task);
   } else {
-    task += DetailsOf(WaveOf(waves_, range->begin));
+    task += DetailsOf(WaveOf(waves_, range->begin)).task;
   }
   RequireFitsHeap(task.size(), slots_->first_number(range->begin), sizing_.memory);
   attempts_->Start(PartitionOn(worker, *range), std::move(task));

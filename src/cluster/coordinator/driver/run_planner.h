@@ -63,6 +63,12 @@ class RunPlanner {
   [[nodiscard]] bool lacks_room() const { return placer_.lacks_room(); }
 
  private:
+  // What the partition tasks of one wave have in common.
+  struct Details {
+    std::string task;  // A serialized RunTask.
+    double slot_load = 1;
+  };
+
   [[nodiscard]] std::vector<uint32_t> WavesSpent() const;
   [[nodiscard]] size_t WavesToOpen() const;
   void Open(uint32_t wave, bool adopted);
@@ -70,7 +76,7 @@ class RunPlanner {
   void FillGaps();
   void Add(SlotRange range, WorkerId worker, bool done);
   bool StartTask(WorkerId worker);
-  const std::string& DetailsOf(uint32_t wave);
+  const Details& DetailsOf(uint32_t wave);
   void Publish(uint32_t wave);
   [[nodiscard]] bool ShouldMove(const PlannedRun& run) const;
   std::set<SlotRange> FindStranded();
@@ -95,7 +101,7 @@ class RunPlanner {
   std::set<uint32_t> new_waves_;  // None of their slots has been given out since they opened.
   std::vector<bool> was_ready_;   // By wave. Its blocks have then been reported on.
   PlacesLacking places_lacking_;
-  std::map<uint32_t, std::string> details_;  // Of each wave's tasks, as of the last turn.
+  std::map<uint32_t, Details> details_;  // By wave, as of the last turn.
 
   // Of the workers that have been given runs, since a restart loses those.
   boost::unordered_flat_map<uint64_t, uint64_t> incarnations_;

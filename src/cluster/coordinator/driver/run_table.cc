@@ -47,7 +47,7 @@ bool RunTable::Add(const PlannedRun& run) {
   WaveWith(range).slots_placed += range.size();
   WaveWith(range).list_holds = false;
   Queue& queue = queues_[run.worker];
-  queue.slots_owed += range.size();
+  queue.load_owed += run.load;
   if (run.done) {
     Finish(range);
   } else {
@@ -71,14 +71,14 @@ uint64_t RunTable::BytesQueued(WorkerId worker) const {
   return queue != queues_.end() ? queue->second.bytes : 0;
 }
 
-uint32_t RunTable::SlotsOwed(WorkerId worker) const {
+double RunTable::LoadOwed(WorkerId worker) const {
   const auto queue = queues_.find(worker);
-  return queue != queues_.end() ? queue->second.slots_owed : 0;
+  return queue != queues_.end() ? queue->second.load_owed : 0;
 }
 
-uint64_t RunTable::SlotsMade(WorkerId worker) const {
+double RunTable::LoadMade(WorkerId worker) const {
   const auto queue = queues_.find(worker);
-  return queue != queues_.end() ? queue->second.slots_made : 0;
+  return queue != queues_.end() ? queue->second.load_made : 0;
 }
 
 std::optional<WorkerId> RunTable::Redo(SlotRange range) {
@@ -89,7 +89,7 @@ std::optional<WorkerId> RunTable::Redo(SlotRange range) {
   Queue& queue = queues_.at(run.worker);
   queue.runs.insert(queue.runs.begin(), range);
   queue.bytes += run.bytes;
-  queue.slots_owed += range.size();
+  queue.load_owed += run.load;
   return run.worker;
 }
 
@@ -97,8 +97,8 @@ void RunTable::Finish(SlotRange range) {
   PlannedRun& run = runs_.at(range.begin);
   run.done = true;
   Queue& queue = queues_.at(run.worker);
-  queue.slots_owed -= range.size();
-  queue.slots_made += range.size();
+  queue.load_owed -= run.load;
+  queue.load_made += run.load;
   WaveWith(range).slots_missing -= range.size();
   slots_done_ += range.size();
 }
@@ -111,7 +111,7 @@ void RunTable::Remove(PlannedRun run) {
     slots_done_ -= range.size();
   } else {
     Queue& queue = queues_.at(run.worker);
-    queue.slots_owed -= range.size();
+    queue.load_owed -= run.load;
     if (std::erase(queue.runs, range) > 0) queue.bytes -= run.bytes;
   }
   for (uint32_t slot = range.begin; slot < range.end; ++slot) slots_[slot].is_placed = false;

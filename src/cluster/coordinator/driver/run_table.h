@@ -19,6 +19,7 @@ struct PlannedRun {
   SlotRange slots;
   WorkerId worker;
   uint64_t bytes = 0;
+  double load = 0;  // On its sender, in slots. It is less for a run of only a few places.
   Instant placed;
   bool done = false;
 };
@@ -42,11 +43,9 @@ class RunTable {
   std::optional<SlotRange> TakeNext(WorkerId worker);
   [[nodiscard]] uint64_t BytesQueued(WorkerId worker) const;
 
-  // Of its runs that are not done, begun or not.
-  [[nodiscard]] uint32_t SlotsOwed(WorkerId worker) const;
-
-  // Of all the runs that it has ever finished.
-  [[nodiscard]] uint64_t SlotsMade(WorkerId worker) const;
+  // Of its runs that are not done, begun or not, and of all that it has ever finished.
+  [[nodiscard]] double LoadOwed(WorkerId worker) const;
+  [[nodiscard]] double LoadMade(WorkerId worker) const;
 
   void Finish(SlotRange range);
 
@@ -99,8 +98,8 @@ class RunTable {
   struct Queue {
     std::vector<SlotRange> runs;
     uint64_t bytes = 0;
-    uint32_t slots_owed = 0;
-    uint64_t slots_made = 0;
+    double load_owed = 0;
+    double load_made = 0;
   };
 
   Wave& WaveWith(SlotRange range);

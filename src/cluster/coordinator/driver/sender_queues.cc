@@ -8,9 +8,7 @@ namespace {
 // What is left, after one more wave, of the weight of what a worker has sent.
 constexpr double kMemory = 0.85;
 
-// News of runs is late, and comes in whole stripes. So a sender must seem slower than this to count
-// as slow, and one that does not may seem so many waves behind.
-constexpr double kSlowSpeed = 0.8;
+// News of runs is late, and comes in whole stripes. So equal senders may seem so many waves apart.
 constexpr double kWavesOfDoubt = 1.5;
 
 }  // namespace
@@ -37,16 +35,17 @@ void SenderQueues::Measure(std::span<const Report> reports) {
 
 double SenderQueues::WavesToSend(WorkerId worker) const {
   const auto sender = senders_.find(worker);
-  if (sender == senders_.end()) return 1;
+  // One with nothing to do is tried again, or nobody would learn that it has recovered.
+  if (sender == senders_.end() || sender->second.queued < stripe_slots_ / 2) return 1;
   return ((sender->second.queued / stripe_slots_) + 1) / sender->second.speed;
 }
 
-// A sender with nothing to do is never behind, or nobody would learn that it has recovered.
 bool SenderQueues::IsBehind(WorkerId worker) const {
-  const auto sender = senders_.find(worker);
-  if (sender == senders_.end() || sender->second.queued == 0) return false;
-  const double doubt = sender->second.speed < kSlowSpeed ? 0 : kWavesOfDoubt;
-  return WavesToSend(worker) > usual_waves_ + doubt;
+  return WavesToSend(worker) > usual_waves_ + (kWavesOfDoubt / 2);
+}
+
+bool SenderQueues::IsClearlyQuicker(WorkerId one, WorkerId other) const {
+  return WavesToSend(one) + kWavesOfDoubt < WavesToSend(other);
 }
 
 }  // namespace eshuf

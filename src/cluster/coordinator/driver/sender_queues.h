@@ -27,13 +27,15 @@ class SenderQueues {
   // Once for each wave that opens, with all workers that may be given runs.
   void Measure(std::span<const Report> reports);
 
-  void Give(WorkerId worker, uint32_t slots) { senders_[worker].queued += slots; }
+  void Give(WorkerId worker, double slots) { senders_[worker].queued += slots; }
 
   // The waves that would pass until the worker had sent one more stripe.
   [[nodiscard]] double WavesToSend(WorkerId worker) const;
 
-  // Whether that is clearly more than with the others.
+  // Whether that is more than with most others.
   [[nodiscard]] bool IsBehind(WorkerId worker) const;
+
+  [[nodiscard]] bool IsClearlyQuicker(WorkerId one, WorkerId other) const;
 
  private:
   struct Sender {

@@ -8,10 +8,9 @@ namespace eshuf {
 namespace {
 
 Task<> SendPieces(WorkerContext& worker, const JobState& state, const pb::Pull& request,
-                  Channel& channel) {
+                  pb::PullReply reply, Channel& channel) {
   PieceReader pieces(state.plan, CellsOf(request));
   for (const pb::SlotRange& slots : request.runs()) pieces.Add(state.runs.Get(SlotsOf(slots)));
-  pb::PullReply reply;
   co_await MoveBytes(worker.host, 0, [&] { reply.set_bytes(pieces.Locate()); });
   const uint64_t bytes = reply.bytes();
   uint64_t sent = 0;
@@ -29,13 +28,21 @@ Task<> SendPieces(WorkerContext& worker, const JobState& state, const pb::Pull& 
 }  // namespace
 
 // A puller may hear that a wave has opened again before its source does.
-pb::PullReply::Runs StateOfRuns(const JobState& state, const pb::Pull& request) {
-  if (request.wave_opened() > state.sources.serial()) return pb::PullReply::COMING;
-  pb::PullReply::Runs worst = pb::PullReply::READY;
+pb::PullReply PrepareReply(const JobState& state, pb::Pull& request) {
+  pb::PullReply reply;
+  reply.set_runs(pb::PullReply::COMING);
+  if (request.wave_opened() > state.sources.serial()) return reply;
+  int ready = 0;
   for (const pb::SlotRange& slots : request.runs()) {
-    worst = std::max(worst, state.runs.StateOf(SlotsOf(slots), CellsOf(request)));
+    reply.set_runs(state.runs.StateOf(SlotsOf(slots), CellsOf(request)));
+    if (reply.runs() != pb::PullReply::READY) break;
+    ++ready;
   }
-  return worst;
+  if (ready == 0 || !state.job.has_waves()) return reply;
+  reply.set_runs(pb::PullReply::READY);
+  reply.set_runs_left(request.runs_size() - ready);
+  request.mutable_runs()->DeleteSubrange(ready, request.runs_size() - ready);
+  return reply;
 }
 
 void Acknowledge(JobState& state, const pb::Pull& request) {
@@ -44,24 +51,22 @@ void Acknowledge(JobState& state, const pb::Pull& request) {
   }
 }
 
-Task<> AnswerPull(WorkerContext& worker, JobState& state, const pb::Pull& request,
+Task<> AnswerPull(WorkerContext& worker, JobState& state, pb::Pull request,
                   std::function<bool(SlotRange)> is_making, Channel& channel) {
-  if (request.end() > state.plan.cells || !state.plan.wanted.Wants(CellsOf(request))) {
+  if (request.runs().empty() || request.end() > state.plan.cells ||
+      !state.plan.wanted.Wants(CellsOf(request))) {
     throw Error(ErrorKind::kInvalid, "the run does not have these cells");
   }
   channel.set_patience(kFrameHoldPatience + state.slack);
   Host& host = worker.host;
-  const auto is_coming = [&] { return StateOfRuns(state, request) == pb::PullReply::COMING; };
-  for (const Instant end = host.Now() + kRunWait;
-       request.only_await() && is_coming() && host.Now() < end;) {
+  pb::PullReply reply = PrepareReply(state, request);
+  const auto awaits = [&] { return request.only_await() && reply.runs() == pb::PullReply::COMING; };
+  for (const Instant end = host.Now() + kRunWait; awaits() && host.Now() < end;) {
     co_await WaitAtMost(host, state.runs.changed(), end - host.Now());
+    reply = PrepareReply(state, request);
   }
-  pb::PullReply reply;
-  reply.set_runs(StateOfRuns(state, request));
-  const auto has_task = [&](const pb::SlotRange& slots) { return is_making(SlotsOf(slots)); };
-  if (state.job.has_waves()
-          ? request.only_await() && is_coming() && std::ranges::none_of(request.runs(), has_task)
-          : reply.runs() != pb::PullReply::READY) {
+  if (state.job.has_waves() ? awaits() && !is_making(SlotsOf(request.runs(0)))
+                            : reply.runs() != pb::PullReply::READY) {
     throw Error(ErrorKind::kNotFound, "the run is not here");
   }
   if (request.only_await() || reply.runs() != pb::PullReply::READY) {
@@ -69,7 +74,7 @@ Task<> AnswerPull(WorkerContext& worker, JobState& state, const pb::Pull& reques
   }
 
   const Counted pull = state.runs.BeginPull();
-  const Result<> sent = co_await Try(SendPieces(worker, state, request, channel));
+  const Result<> sent = co_await Try(SendPieces(worker, state, request, reply, channel));
   if (sent.Is(ErrorKind::kCorrupt)) {
     for (const pb::SlotRange& slots : request.runs()) state.runs.Drop(SlotsOf(slots));
   }

@@ -8,15 +8,16 @@
 
 namespace eshuf {
 
-// Whether the worker can give all that is asked for.
-pb::PullReply::Runs StateOfRuns(const JobState& state, const pb::Pull& request);
+// Says whether the worker can give any of what is asked for. If so, it takes the runs out of
+// `request` that must wait for another pull.
+pb::PullReply PrepareReply(const JobState& state, pb::Pull& request);
 
 // Tells the job's runs that the puller has its pieces.
 void Acknowledge(JobState& state, const pb::Pull& request);
 
 // `is_making` says whether a run has a task. Throws kNotFound for a run that neither exists nor is
 // coming, and kCorrupt for a damaged one, which it drops.
-Task<> AnswerPull(WorkerContext& worker, JobState& state, const pb::Pull& request,
+Task<> AnswerPull(WorkerContext& worker, JobState& state, pb::Pull request,
                   std::function<bool(SlotRange)> is_making, Channel& channel);
 
 }  // namespace eshuf

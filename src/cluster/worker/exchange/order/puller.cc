@@ -363,6 +363,9 @@ void Puller::ReportBrokenLinks(Duration passed) {
   if (pulls_done_ > 0) {
     patience = std::max<Duration>(kDeadAfter, kUsualPullsInAStall * pull_time_ / pulls_done_);
   }
+  // A pair of machines can stall for seconds, and in waves that costs nothing while others deliver.
+  if (job_->has_waves() && reported_ - moved_ < kRunWait)
+    passed = passed * (kDeadAfter / 1ms) / (kPullPatience / 1ms);
   task_->status.clear_cut_off_from();
   for (const WorkerId source : awaited) {
     const Duration waited = unanswered_for_[source] += passed;
@@ -420,11 +423,13 @@ void Puller::NoteNoData(Source& source, pb::PullReply::Runs runs) {
 
 // False unless the runs are in this worker's memory, and there is room. A pull may be cancelled at
 // any time, so it must not wait for a disk.
-Task<bool> Puller::CopyOwn(Source& source, const pb::Pull& request) {
+Task<bool> Puller::CopyOwn(Source& source, pb::Pull request) {
   JobState& state = task_->state;
-  if (source.awaits_runs || StateOfRuns(state, request) != pb::PullReply::READY) co_return false;
+  if (source.awaits_runs || PrepareReply(state, request).runs() != pb::PullReply::READY)
+    co_return false;
   PieceReader pieces(state.plan, CellsOf(request));
-  for (const SlotRange slots : source.asking) {
+  for (const pb::SlotRange& run : request.runs()) {
+    const SlotRange slots = SlotsOf(run);
     if (std::ranges::any_of(*state.runs.Get(slots), &RunPart::on_disk)) co_return false;
     pieces.Add(state.runs.Get(slots));
   }
@@ -434,6 +439,7 @@ Task<bool> Puller::CopyOwn(Source& source, const pb::Pull& request) {
   };
   const uint64_t bytes = pieces.Locate();
   if (!co_await intake_->Take(bytes, copy)) co_return false;
+  source.asking.resize(request.runs_size());
   NoteReceived(source, bytes);
   Acknowledge(state, request);
   co_return true;
@@ -460,6 +466,8 @@ Task<> Puller::Receive(Source& source) {
     NoteNoData(source, reply.runs());
     co_return call.Finish();
   }
+  CHECK(reply.runs_left() < source.asking.size());
+  source.asking.resize(source.asking.size() - reply.runs_left());
   source.answering = true;
   source.share_arrived = [&, before = call->wire_bytes_received()] {
     const uint64_t arrived = std::min(call->wire_bytes_received() - before, reply.bytes());

@@ -79,7 +79,7 @@ class Puller {
   Task<> PullFrom(Source& source);
   void NoteReceived(Source& source, uint64_t bytes);
   void NoteNoData(Source& source, pb::PullReply::Runs runs);
-  Task<bool> CopyOwn(Source& source, const pb::Pull& request);
+  Task<bool> CopyOwn(Source& source, pb::Pull request);
   Task<> Receive(Source& source);
 
   TaskContext* task_;
