@@ -65,6 +65,12 @@ struct WorkerMemory {
     const uint64_t more = std::min<uint64_t>(AmpleBytes() / 5, 40'000'000);
     return (AmpleBytes() / 10 * 3) + more - std::min(more, TlsBytes());
   }
+  // What runs in waves may borrow of the work pool while no task needs it, and how much of that
+  // pool they leave to partition tasks.
+  [[nodiscard]] constexpr uint64_t BorrowedRunBytesMax() const {
+    return (24 * kMiB) - std::min(24 * kMiB, RunBytes());
+  }
+  [[nodiscard]] constexpr uint64_t UnborrowedBytes() const { return WorkBytes() / 7; }
   // For partition tasks alone, so that order tasks may hold all other memory while they wait for
   // runs.
   [[nodiscard]] constexpr uint64_t ScanBytes() const { return AmpleBytes() / 8; }

@@ -24,10 +24,7 @@ constexpr uint32_t kMagicOfWoven = 0x31575345;  // "ESW1", three bits or more fr
 constexpr uint32_t kMagicOfVersion1 = 0x31425345;
 constexpr uint64_t kPageBytesOfVersion1 = 64 * kKiB;
 constexpr size_t kNameBytesMax = 128;
-// Reading across a gap of so many pages costs less than another call.
-constexpr uint64_t kGapPagesMax = 1;
 constexpr uint64_t kCrcsAtOnce = 2048;
-
 constexpr size_t kStepBytes = 256 * kKiB;  // Checked while it is still in the cache.
 
 struct Trailer {
@@ -84,6 +81,40 @@ std::optional<Trailer> ReadTrailer(File& file) {
 void EvictIfLarge(File& file, uint64_t size) {
   if (size >= kMiB) file.Evict();
 }
+
+// Groups ascending ranges of a blob into reads of whole pages.
+struct ScatteredRanges {
+  // Reading across a gap of so many pages costs less than another call.
+  static constexpr uint64_t kGapPagesMax = 1;
+
+  struct Read {
+    size_t begin;  // Of its ranges.
+    size_t end;
+    uint64_t page;
+    uint64_t pages;  // Fewer than `pages_max`, unless it has only one range.
+  };
+
+  [[nodiscard]] uint64_t FirstPage(size_t index) const { return offsets[index] / page_bytes; }
+  [[nodiscard]] uint64_t EndPage(size_t index) const {
+    return DivideUp(offsets[index] + sizes[index], page_bytes);
+  }
+
+  [[nodiscard]] std::optional<Read> ReadAt(size_t begin) const {
+    if (begin == offsets.size()) return std::nullopt;
+    const uint64_t page = FirstPage(begin);
+    size_t end = begin + 1;
+    while (end < offsets.size() && FirstPage(end) <= EndPage(end - 1) + kGapPagesMax &&
+           EndPage(end) - page < pages_max) {
+      ++end;
+    }
+    return Read{.begin = begin, .end = end, .page = page, .pages = EndPage(end - 1) - page};
+  }
+
+  std::span<const uint64_t> offsets;
+  std::span<const uint32_t> sizes;
+  uint64_t page_bytes;
+  uint64_t pages_max;
+};
 
 }  // namespace
 
@@ -240,63 +271,56 @@ uint32_t BlobReader::ReadChecked(uint64_t offset, std::span<char> into, bool dir
 
 void BlobReader::Read(uint64_t offset, std::span<char> into) { ReadChecked(offset, into); }
 
+std::vector<uint32_t> BlobReader::CrcsBeforePages(uint64_t first, uint64_t last) {
+  std::vector<uint32_t> crcs(last - first + 1);
+  const size_t skipped = first == 0 ? 1 : 0;
+  ReadFile(size_ + (4 * (first + skipped - 1)), WritableBytesOf(std::span(crcs).subspan(skipped)));
+  return crcs;
+}
+
 void BlobReader::ReadScattered(std::span<const uint64_t> offsets, std::span<const uint32_t> sizes,
                                std::span<char> into, std::span<char> buffer) {
   if (offsets.empty()) return;
   if (offsets.back() > size_ || sizes.back() > size_ - offsets.back()) {
     throw Error(ErrorKind::kInvalid, "{} ends at byte {}", path_, size_);
   }
-  const auto first_page = [&](size_t index) { return offsets[index] / page_bytes_; };
-  const auto end_page = [&](size_t index) {
-    return DivideUp(offsets[index] + sizes[index], page_bytes_);
-  };
-  const uint64_t pages_max = weave_ ? 0 : buffer.size() / page_bytes_;
-  // Calls `use` with the ranges [begin, end) of each read.
-  const auto for_each_read = [&](const auto& use) {
-    for (size_t begin = 0, end = 1; begin < offsets.size(); begin = end++) {
-      while (end < offsets.size() && first_page(end) <= end_page(end - 1) + kGapPagesMax &&
-             end_page(end) - first_page(begin) < pages_max) {
-        ++end;
-      }
-      use(begin, end, first_page(begin), end_page(end - 1) - first_page(begin));
-    }
-  };
+  const ScatteredRanges ranges{.offsets = offsets,
+                               .sizes = sizes,
+                               .page_bytes = page_bytes_,
+                               .pages_max = weave_ ? 0 : buffer.size() / page_bytes_};
 
   // The disk fetches them all at once.
   ExpectScatteredReads();
-  for_each_read([&](size_t /*begin*/, size_t /*end*/, uint64_t page, uint64_t pages) {
-    if (pages > 0 && !weave_) file_->Expect(page * page_bytes_, pages * page_bytes_);
-  });
+  for (auto read = ranges.ReadAt(0); read && !weave_; read = ranges.ReadAt(read->end)) {
+    if (read->pages > 0) file_->Expect(read->page * page_bytes_, read->pages * page_bytes_);
+  }
 
-  std::vector<uint32_t> crcs;  // Of the blob before each page from `crcs_page` on.
+  std::vector<uint32_t> crcs;
   uint64_t crcs_page = 0;
-  for_each_read([&](size_t begin, size_t end, uint64_t page, uint64_t pages) {
-    if (pages >= pages_max) {
-      return Read(offsets[begin],
-                  std::exchange(into, into.subspan(sizes[begin])).first(sizes[begin]));
+  for (auto read = ranges.ReadAt(0); read; read = ranges.ReadAt(read->end)) {
+    const auto [begin, end, page, pages] = *read;
+    if (pages >= ranges.pages_max) {
+      Read(offsets[begin], std::exchange(into, into.subspan(sizes[begin])).first(sizes[begin]));
+      continue;
     }
     if (page + pages >= crcs_page + crcs.size()) {
       crcs_page = page;
-      crcs.resize(1 + std::min(std::max(kCrcsAtOnce, pages), end_page(offsets.size() - 1) - page));
-      crcs.front() = 0;
-      const size_t skipped = page == 0 ? 1 : 0;
-      ReadFile(size_ + (4 * (page + skipped - 1)),
-               WritableBytesOf(std::span(crcs).subspan(skipped)));
+      crcs = CrcsBeforePages(
+          page, std::min(page + std::max(kCrcsAtOnce, pages), ranges.EndPage(offsets.size() - 1)));
     }
     const uint64_t start = page * page_bytes_;
-    ReadFile(start, buffer.first(std::min(pages * page_bytes_, size_ - start)));
-    const std::string_view read = View(buffer).substr(0, size_ - start);
+    const std::span<char> bytes = buffer.first(std::min(pages * page_bytes_, size_ - start));
+    ReadFile(start, bytes);
     for (size_t index = begin, checked = page; index < end; ++index) {
-      checked = std::max(checked, first_page(index));
-      if (const uint64_t until = end_page(index); checked < until) {
-        const std::string_view whole =
-            read.substr((checked - page) * page_bytes_, (until - checked) * page_bytes_);
-        if (Crc32(whole, crcs[checked - crcs_page]) != crcs[until - crcs_page]) Damaged();
-        checked = until;
-      }
-      into = into.subspan(read.copy(into.data(), sizes[index], offsets[index] - start));
+      const uint64_t from = std::max(checked, ranges.FirstPage(index));
+      checked = ranges.EndPage(index);
+      const std::string_view whole = View(bytes).substr(
+          std::min((from - page) * page_bytes_, bytes.size()), (checked - from) * page_bytes_);
+      if (!whole.empty() && Crc32(whole, crcs[from - crcs_page]) != crcs[checked - crcs_page])
+        Damaged();
+      into = into.subspan(View(bytes).copy(into.data(), sizes[index], offsets[index] - start));
     }
-  });
+  }
 }
 
 void BlobReader::ReadCheckingEveryPage(uint64_t offset, std::span<char> into) {

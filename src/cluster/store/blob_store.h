@@ -127,6 +127,7 @@ class BlobReader {
   uint32_t ReadChecked(uint64_t offset, std::span<char> into, bool directly = false);
   uint32_t CrcOver(uint64_t begin, uint64_t end, uint32_t crc);
   uint32_t CrcBeforePage(uint64_t page);
+  std::vector<uint32_t> CrcsBeforePages(uint64_t first, uint64_t last);
   [[noreturn]] void Damaged();
 
   BlobStore* store_;

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <functional>
 #include <iterator>
 #include <memory>
 #include <utility>
@@ -156,6 +157,18 @@ std::optional<MemoryPool::Grant> MemoryPool::TryTakeFromTop(size_t bytes, size_t
   char* const start = gap->first + gap->second - footprint;
   if (start < pages_.bytes().data() + above) return std::nullopt;
   return Cut(std::prev(gap.base()), start, bytes);
+}
+
+std::optional<MemoryPool::Grant> MemoryPool::TryBorrow(size_t bytes, size_t room) {
+  return TryTakeFromTop(bytes, std::max(LastingEnd() + room, bottom_.Awaited()));
+}
+
+bool MemoryPool::WantsBack(std::span<const char> borrowed) const {
+  const std::span<const char> all = pages_.bytes();
+  if (std::less()(borrowed.data(), all.data()) ||
+      !std::less()(borrowed.data(), all.data() + all.size()))
+    return false;
+  return !top_.line.empty() || std::cmp_less(borrowed.data() - all.data(), bottom_.Awaited());
 }
 
 MemoryPool::Grant MemoryPool::Cut(Gaps::iterator gap, char* start, size_t bytes) {

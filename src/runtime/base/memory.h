@@ -85,6 +85,11 @@ class MemoryPool {
   // Heeds no line.
   std::optional<Grant> TryTake(size_t bytes, size_t below = SIZE_MAX);
 
+  // For a borrower who gives the memory back soon after WantsBack says so. It comes from the top,
+  // and leaves `room` above the lasting grants for those that come and go.
+  std::optional<Grant> TryBorrow(size_t bytes, size_t room);
+  [[nodiscard]] bool WantsBack(std::span<const char> borrowed) const;
+
   [[nodiscard]] size_t capacity() const { return pages_.bytes().size(); }
   [[nodiscard]] bool contended() const { return !bottom_.line.empty() || !top_.line.empty(); }
   [[nodiscard]] bool shuts_out_any() const { return shut_out_ > 0; }

@@ -94,6 +94,21 @@ TEST_F(MemoryPoolTest, ThoseThatDoNotFitBesideALastingGrantTakeLessOrHoldUpNobod
   EXPECT_EQ(served_, "adcb");
 }
 
+TEST_F(MemoryPoolTest, BorrowedMemoryIsWantedBackOnlyByThoseItKeepsWaiting) {
+  constexpr size_t kQuarter = kCapacityBytes / 4;
+  Ask('a', pool_.TakeLasting(kQuarter, kCapacityBytes));
+  const auto high = pool_.TryBorrow(kQuarter, kQuarter);
+  auto low = pool_.TryBorrow(kQuarter, kQuarter);
+  if (!high || !low) FAIL();
+  EXPECT_FALSE(pool_.TryBorrow(1, kQuarter));
+  EXPECT_FALSE(pool_.WantsBack(low->bytes()));
+  Ask('b', 2 * kQuarter);
+  EXPECT_TRUE(pool_.WantsBack(low->bytes()));
+  EXPECT_FALSE(pool_.WantsBack(high->bytes()));
+  low.reset();
+  EXPECT_FALSE(pool_.TryBorrow(1, 0));
+}
+
 TEST_F(MemoryPoolTest, ALastingRequestThatIsCancelledGivesUpItsPlace) {
   Ask('a', 1);
   Ask('b', pool_.TakeLasting(kCapacityBytes, kCapacityBytes));

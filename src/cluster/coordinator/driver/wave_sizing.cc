@@ -7,7 +7,8 @@
 namespace eshuf {
 namespace {
 
-// In waves each piece is a pull of its own.
+// In waves each piece is a pull of its own. Smaller ones are worth it only to spare the disks.
+constexpr uint64_t kPullBytesMinFromMemory = 8 * kKiB;
 constexpr uint64_t kPullBytesMin = 16 * kKiB;
 constexpr uint64_t kPullBytesWanted = 128 * kKiB;
 
@@ -49,11 +50,17 @@ constexpr uint64_t kStrandRoomBytes = 2 * kMiB;
 constexpr uint64_t kMeanRecordBytesMin = 64;
 constexpr uint64_t kMeanRecordBytesMinOnDisk = 24;
 
-// A small worker's runs go to scratch files anyway. So much of them never leaves the page cache.
+// Outside waves, a small worker's runs go to scratch files. So much of them stays in the page
+// cache.
 constexpr uint64_t kCachedBytes = 8 * kMiB;
 
 // A job does not wait for the turn of jobs that are so many times as large.
 constexpr uint64_t kBytesAheadForEachOwn = 4;
+
+uint64_t RunBytesInWaves(WorkerMemory memory, const pb::Waves& waves) {
+  const uint64_t idle = memory.WorkBytes() - FirstOrderBytesMax(waves) - memory.UnborrowedBytes();
+  return memory.RunBytes() + std::min(idle, memory.BorrowedRunBytesMax());
+}
 
 bool SizeRuns(const pb::ExchangeJob& job, const BlockSizes& blocks, WavePlan& plan) {
   Sizing& sizing = plan.sizing;
@@ -76,16 +83,21 @@ bool SizeRuns(const pb::ExchangeJob& job, const BlockSizes& blocks, WavePlan& pl
   const uint64_t readers = blocks.all_stored ? std::min(workers, blocks.homes) : workers;
   const uint64_t slot_bytes = DivideUp(job.bytes(), job.slots());
   const uint64_t slots_each = DivideUp(job.slots(), readers);
-  const uint64_t slots_kept = sizing.memory.RunBytes() / 8 * 7 / slot_bytes;
+  const uint64_t slots_kept = RunBytesInWaves(sizing.memory, plan.waves) / 8 * 7 / slot_bytes;
   const uint64_t open_wanted = sizing.partition_tasks_at_once + kMadeWavesWanted;
   uint64_t stripe =
       std::min((sizing.partition_bytes_max - fixed) / blocks.partition_bytes_mean,
                std::max(slots_each / kWavesWanted,
                         std::min(workers * kPullBytesWanted / slot_bytes, slots_each / kWavesMin)));
-  // Otherwise runs go to scratch files, which are gone before the kernel would write them out.
-  sizing.waves_fit_memory = slots_kept >= open_wanted;
-  if (sizing.waves_fit_memory) stripe = std::min(stripe, slots_kept / open_wanted);
-  stripe = std::max<uint64_t>(stripe, 1);
+  stripe = std::max<uint64_t>(std::min(stripe, slots_kept / open_wanted), 1);
+  // If that makes pulls far too small, runs go to scratch files instead, which are gone before the
+  // kernel would write them out. A sample makes no more pulls than all of its input would.
+  const bool is_large = job.bytes() / workers > sizing.memory.total_bytes;
+  const uint64_t counted_bytes = is_large ? std::max(slot_bytes, blocks.bytes_mean) : slot_bytes;
+  if (stripe * counted_bytes / workers < kPullBytesMinFromMemory) {
+    stripe = DivideUp(workers * kPullBytesMin, counted_bytes);
+  }
+  sizing.waves_fit_memory = slots_kept >= stripe * open_wanted;
   sizing.waves_open =
       std::clamp(slots_kept / stripe, std::min(open_wanted, kOpenWavesMax), kOpenWavesMax);
   // Blocks differ a little, and a stripe that was cut in two would make a very small run.
@@ -98,10 +110,7 @@ bool SizeRuns(const pb::ExchangeJob& job, const BlockSizes& blocks, WavePlan& pl
       std::max<uint64_t>(std::min({sizing.cores / kCoresForEachTask, pull_bytes / kPullBytesWanted,
                                    kTasksAmple / workers}),
                          1);
-  // A sample makes no more pulls than all of its input would. That is worth it to spare the disks.
-  const bool is_large_sample = job.bytes() / workers > sizing.memory.total_bytes &&
-                               stripe * blocks.bytes_mean / workers >= kPullBytesMin;
-  return (pull_bytes >= kPullBytesMin || is_large_sample) && plan.waves.count() >= kWavesMin;
+  return plan.waves.count() >= kWavesMin;
 }
 
 bool SizeTasks(const pb::ExchangeJob& job, WavePlan& plan) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <memory>
+#include <ranges>
 #include <utility>
 #include <vector>
 
@@ -77,7 +78,7 @@ class ExchangeService {
   explicit ExchangeService(WorkerContext& worker)
       : worker_(&worker),
         memory_(worker.work, worker.memory),
-        run_room_(worker.disk, spares_, worker.memory.RunBytes()),
+        run_room_(worker.disk, spares_, worker.memory.RunBytes(), &worker.work, worker.memory),
         leaving_(worker.host) {}
 
   Task<> Follow(const pb::FollowTasks& request, Caller caller) {
@@ -155,6 +156,18 @@ class ExchangeService {
         co_await Within(worker_->host, kTaskCallPatience, "other files", touching_.Acquire());
     co_await TouchFiles(worker_->host, request.extents());
     co_return {};
+  }
+
+  // Most waits for the work pool end by themselves within such a moment.
+  Task<> GiveBackMemory() {
+    while (true) {
+      co_await run_room_.UntilItBorrows();
+      co_await worker_->host.Sleep(kReviewInterval / 2);
+      if (!worker_->work.contended()) continue;
+      const auto all = std::views::values(jobs_);
+      const std::vector<std::shared_ptr<Job>> jobs(all.begin(), all.end());
+      for (const std::shared_ptr<Job>& job : jobs) co_await job->state.runs.GiveBackMemory();
+    }
   }
 
   Task<> DropForgotten() {
@@ -350,7 +363,7 @@ Task<> ServeExchange(WorkerContext& worker) {
   worker.server.Handle(service, &ExchangeService::Touch);
   SegmentCutter cutter(worker);
   worker.server.Handle(cutter, &SegmentCutter::Cut);
-  co_await service.DropForgotten();
+  co_await Race(worker.host, service.DropForgotten(), service.GiveBackMemory());
 }
 
 }  // namespace eshuf

@@ -75,14 +75,28 @@ Task<RunPart> Outbox::TakeRoom(uint64_t bytes, uint64_t bytes_to_follow) {
       co_await Thin(slots, /*to_disk=*/false);
     }
   }
-  while (bytes <= room_->capacity() && !room_->Has(bytes)) {
+  while (room_->CouldHave(bytes) && !room_->Has(bytes)) {
     const std::vector<SlotRange> movable = Movable();
     if (movable.empty()) break;
     const auto serial = [this](SlotRange slots) { return runs_.at(slots).serial; };
     co_await Thin(std::ranges::min(movable, {}, serial), /*to_disk=*/true);
   }
   BoundLeftovers();
+  if (unsent_bytes_max_ > 0) {
+    if (std::optional<RunPart> part = room_->TryTake(bytes)) co_return std::move(*part);
+  }
   co_return co_await room_->Take(worker_->host, files_, bytes, bytes_to_follow);
+}
+
+Task<> Outbox::GiveBackMemory() {
+  const auto must_go = [this](const auto& one) {
+    const auto is_wanted = [this](const RunPart& part) { return room_->MustGiveBack(part); };
+    return one.second.parts && std::ranges::any_of(*one.second.parts, is_wanted);
+  };
+  for (auto run = std::ranges::find_if(runs_, must_go); run != runs_.end();
+       run = std::ranges::find_if(runs_, must_go)) {
+    co_await Thin(run->first, /*to_disk=*/true);
+  }
 }
 
 // Keeps only the places that are lacked. A run stays as it is if memory has no room for those, and

@@ -42,6 +42,9 @@ class Outbox {
   // A place for a part of a new run. Runs that are sent make way for it. See RunRoom::Take.
   Task<RunPart> TakeRoom(uint64_t bytes, uint64_t bytes_to_follow);
 
+  // Moves to disk the runs whose borrowed memory a task waits for.
+  Task<> GiveBackMemory();
+
   // It takes the place of any run of the same slots.
   void Add(SlotRange slots, NewRun run);
   void Drop(SlotRange slots);

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "runtime/base/bytes.h"
+#include "runtime/base/counted.h"
 
 namespace eshuf {
 namespace {
@@ -16,12 +17,8 @@ constexpr size_t kFilesOfAJobMax = 32;
 
 class RunRoom::MemoryFile final : public File {
  public:
-  MemoryFile(RunRoom& room, MemoryPool::Grant grant) : room_(&room), grant_(std::move(grant)) {
-    room_->memory_used_ += grant_.bytes().size();
-  }
-  MemoryFile(const MemoryFile&) = delete;
-  MemoryFile& operator=(const MemoryFile&) = delete;
-  ~MemoryFile() override { room_->memory_used_ -= grant_.bytes().size(); }
+  MemoryFile(MemoryPool::Grant grant, uint64_t& used)
+      : grant_(std::move(grant)), used_(used, grant_.bytes().size()) {}
 
   void Read(uint64_t offset, std::span<char> into) override {
     std::ranges::copy(Within(offset, into.size()), into.begin());
@@ -38,30 +35,53 @@ class RunRoom::MemoryFile final : public File {
     return grant_.bytes().subspan(offset, size);
   }
 
-  RunRoom* room_;
   MemoryPool::Grant grant_;
+  Counted used_;
 };
 
-RunRoom::RunRoom(Disk& disk, SpareFiles& spares, uint64_t memory_bytes)
-    : disk_(&disk), spares_(&spares), memory_(memory_bytes) {}
+RunRoom::RunRoom(Disk& disk, SpareFiles& spares, uint64_t memory_bytes, MemoryPool* work,
+                 WorkerMemory worker)
+    : disk_(&disk), spares_(&spares), memory_(memory_bytes), work_(work), worker_(worker) {}
 
 Task<RunPart> RunRoom::Take(Host& host, RunFiles& files, uint64_t bytes, uint64_t bytes_to_follow) {
   const uint64_t all = bytes + bytes_to_follow;
   credit_ += ShareStart(bytes, std::min(all, memory_.capacity() - memory_used_), all);
   if (credit_ >= bytes) {
     credit_ -= bytes;
-    if (std::optional<RunPart> part = TryTake(bytes)) co_return std::move(*part);
+    if (auto own = memory_.TryTake(bytes)) co_return PartIn(std::move(*own), memory_used_);
   }
   co_return co_await TakeFile(host, files, bytes);
 }
 
+RunPart RunRoom::PartIn(MemoryPool::Grant grant, uint64_t& used) {
+  const std::span<char> memory = grant.bytes();
+  return {.file = std::make_shared<MemoryFile>(std::move(grant), used),
+          .bytes = memory.size(),
+          .memory = memory};
+}
+
 std::optional<RunPart> RunRoom::TryTake(uint64_t bytes) {
-  std::optional<MemoryPool::Grant> grant = memory_.TryTake(bytes);
-  if (!grant) return std::nullopt;
-  const std::span<char> memory = grant->bytes();
-  return RunPart{.file = std::make_shared<MemoryFile>(*this, std::move(*grant)),
-                 .bytes = bytes,
-                 .memory = memory};
+  if (auto own = memory_.TryTake(bytes)) return PartIn(std::move(*own), memory_used_);
+  std::optional<MemoryPool::Grant> borrowed = TryBorrow(bytes);
+  if (!borrowed) return std::nullopt;
+  has_borrowed_.NotifyAll();
+  return PartIn(std::move(*borrowed), borrowed_);
+}
+
+std::optional<MemoryPool::Grant> RunRoom::TryBorrow(uint64_t bytes) {
+  if (work_ == nullptr || borrowed_ + bytes > worker_.BorrowedRunBytesMax()) return std::nullopt;
+  return work_->TryBorrow(bytes, worker_.UnborrowedBytes());
+}
+
+// Order tasks take about half of the work pool.
+bool RunRoom::CouldHave(uint64_t bytes) const {
+  return bytes <= memory_.capacity() ||
+         (work_ != nullptr &&
+          bytes <= std::min(worker_.BorrowedRunBytesMax(), work_->capacity() / 4));
+}
+
+Task<> RunRoom::UntilItBorrows() {
+  while (borrowed_ == 0) co_await has_borrowed_.Wait();
 }
 
 // Only the newer files are shared, so that the older ones end even while more parts keep coming.
