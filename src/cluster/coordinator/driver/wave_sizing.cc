@@ -57,8 +57,15 @@ constexpr uint64_t kCachedBytes = 8 * kMiB;
 // A job does not wait for the turn of jobs that are so many times as large.
 constexpr uint64_t kBytesAheadForEachOwn = 4;
 
+// On a worker whose runs are mostly borrowed, they get the larger half of the work pool.
+uint64_t FirstOrderBytes(WorkerMemory memory, const pb::Waves& waves) {
+  const bool borrows = memory.RunBytes() < memory.BorrowedRunBytesMax();
+  return std::min(FirstOrderBytesMax(waves), borrows ? memory.WorkBytes() / 3 : UINT64_MAX);
+}
+
 uint64_t RunBytesInWaves(WorkerMemory memory, const pb::Waves& waves) {
-  const uint64_t idle = memory.WorkBytes() - FirstOrderBytesMax(waves) - memory.UnborrowedBytes();
+  const uint64_t idle =
+      memory.WorkBytes() - FirstOrderBytes(memory, waves) - memory.UnborrowedBytes();
   return memory.RunBytes() + std::min(idle, memory.BorrowedRunBytesMax());
 }
 
@@ -121,7 +128,7 @@ bool SizeTasks(const pb::ExchangeJob& job, WavePlan& plan) {
   const uint64_t second_tasks = tasks * DivideUp(kHeirsMax, tasks_each);
   plan.waves.set_tasks(tasks);
   plan.waves.set_second_tasks(second_tasks);
-  const uint64_t room = FirstOrderBytesMax(plan.waves);
+  const uint64_t room = FirstOrderBytes(sizing.memory, plan.waves);
   // A segment stays smaller than a worker's memory, since a thousandth of it lies on the heap while
   // it is finished or copied.
   const uint64_t segments_each = std::min(room / kStrandRoomBytes, kSegmentsEachMax);

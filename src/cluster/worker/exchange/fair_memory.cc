@@ -29,6 +29,10 @@ Task<MemoryPool::Grant> FairMemory::TakeToScan(std::string team, uint64_t bytes,
                                                        : scan_.Take(bytes));
   }
   if (!awaited) co_return co_await Take(std::move(team), bytes, bytes_min);
+  // Runs are borrowed from the top, and a task among them would leave gaps.
+  if (IsSmallTask(memory_, bytes) && !work_->contended()) {
+    if (std::optional<MemoryPool::Grant> low = work_->TryTake(bytes)) co_return std::move(*low);
+  }
   const auto served = [](int* scans) { --*scans; };
   const std::unique_ptr<int, decltype(served)> waiting(&++awaited_scans_);
   co_return co_await (IsSmallTask(memory_, bytes) ? work_->TakeFromTop(bytes)

@@ -39,8 +39,9 @@ struct JobState {
   SourceList sources;
   std::set<WorkerId> failed_holders;  // Of blocks.
   OrderTurns order_turns;
-  Duration slack{};  // As the driver last gave it.
-  Signal news;       // The sources or waves changed, a pull ended, or a part was stored.
+  Semaphore work_pool_scan{1};  // In waves, the rest of that pool is better spent on runs.
+  Duration slack{};             // As the driver last gave it.
+  Signal news;                  // The sources or waves changed, a pull ended, or a part was stored.
 
   // Notified when a task has news for the driver or is destroyed. A question may outlive the job.
   std::shared_ptr<Signal> tasks_changed = std::make_shared<Signal>();

@@ -83,8 +83,7 @@ size_t Puller::Width() const {
     const uint64_t pullers = worker.counters.wave_pullers;
     const size_t most = kSmallPullsMax / (is_large ? DivideUp(pullers, 3) : pullers);
     const size_t own = worker.memory.WavePullWindowBytes() / PieceBytes() / (2 * pullers);
-    const size_t width =
-        std::clamp(std::max(pieces, own), is_large ? kWavePullsMin / pullers : 0, most);
+    const size_t width = std::clamp(std::max(pieces, own), kWavePullsMin / pullers, most);
     const bool shares = worker.coordinators.MustMakeWay() || worker.counters.fetches > 0;
     // Those use a narrower window, so each counts for half.
     const uint64_t of_other_jobs = worker.counters.pullers - pullers;

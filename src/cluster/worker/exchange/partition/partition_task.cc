@@ -178,6 +178,9 @@ Task<> MakeRun(TaskContext& task, const pb::RunTask& request) {
                                        plan.CellsWanted(), job.cells());
     being_made = co_await task.state.runs.AwaitPace(likely + 1, request.unsent_bytes_max());
   }
+  Semaphore::Permit turn;
+  if (being_made && bytes > worker.memory.ScanBytes())
+    turn = co_await task.state.work_pool_scan.Acquire();
   const MemoryPool::Grant grant = co_await task.Begin(
       pb::TaskId::PARTITION, std::min(bytes, LargeTaskBytesMax(worker.memory)), bytes_min);
   RunMaker maker(task, request, plan, grant.bytes());

@@ -8,6 +8,9 @@
 namespace eshuf {
 namespace {
 
+// Those who lack a run lag behind once so many times the unsent bytes have been made after it.
+constexpr uint64_t kPacesToLag = 3;
+
 uint32_t SizeOf(const std::vector<CellRange>& ranges) {
   uint32_t size = 0;
   for (const CellRange range : ranges) size += range.size();
@@ -65,21 +68,37 @@ std::vector<SlotRange> Outbox::Movable() const {
   return movable;
 }
 
-// Runs are packed a little early, while there is still memory to pack them into. The disk gets
-// first what has waited longest.
-Task<RunPart> Outbox::TakeRoom(uint64_t bytes, uint64_t bytes_to_follow) {
+Task<> Outbox::Pack(uint64_t bytes_wanted) {
   for (const SlotRange slots : Movable()) {
-    if (room_->Has(2 * bytes)) break;
+    if (room_->Has(bytes_wanted)) break;
     const auto run = runs_.find(slots);
     if (run != runs_.end() && 2 * run->second.places_lacked <= run->second.places_held) {
       co_await Thin(slots, /*to_disk=*/false);
     }
   }
+}
+
+// Runs are packed a little early, while there is still memory to pack them into. The disk gets
+// first what has waited longest. Unless that is a laggard's, a new run rather waits a moment for
+// room while the link has other work.
+Task<RunPart> Outbox::TakeRoom(uint64_t bytes, uint64_t bytes_to_follow) {
+  Host& host = worker_->host;
+  const Instant patience_end = host.Now() + 2 * kStatusWait;
+  co_await Pack(2 * bytes);
   while (room_->CouldHave(bytes) && !room_->Has(bytes)) {
     const std::vector<SlotRange> movable = Movable();
-    if (movable.empty()) break;
     const auto serial = [this](SlotRange slots) { return runs_.at(slots).serial; };
-    co_await Thin(std::ranges::min(movable, {}, serial), /*to_disk=*/true);
+    const auto oldest = std::ranges::min_element(movable, {}, serial);
+    const bool lags = oldest != movable.end() &&
+                      (runs_added_ - serial(*oldest)) * bytes > kPacesToLag * unsent_bytes_max_;
+    if (!lags && unsent_bytes() > 0 && host.Now() < patience_end) {
+      co_await WaitAtMost(host, changed_, kReviewInterval / 4);
+      co_await Pack(bytes);
+    } else if (oldest != movable.end()) {
+      co_await Thin(*oldest, /*to_disk=*/true);
+    } else {
+      break;
+    }
   }
   BoundLeftovers();
   if (unsent_bytes_max_ > 0) {

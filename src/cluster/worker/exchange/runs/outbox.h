@@ -88,6 +88,7 @@ class Outbox {
 
   // The sent runs in memory that nobody is reading, those with the fewest places lacked first.
   [[nodiscard]] std::vector<SlotRange> Movable() const;
+  Task<> Pack(uint64_t bytes_wanted);
   Task<> Thin(SlotRange slots, bool to_disk);
   void BoundLeftovers();
   void GiveUp(Run& run);
