@@ -53,7 +53,7 @@ class Placement {
     const auto bid = [&](const Member& worker) -> std::optional<Bid> {
       if (tried_.contains(worker.id())) return std::nullopt;
       if (!roster.disks().HasRoom(worker.id(), blob_->size(), DiskUse::kWork)) return std::nullopt;
-      return Bid{.is_late = worker.late != Late::kNothing || !worker.live};
+      return Bid{.is_late = worker.late() || !worker.live};
     };
     const Member* member =
         takers_.Place({.holders = holders, .chance = fleet_.host.Random(), .compared = 1}, bid);

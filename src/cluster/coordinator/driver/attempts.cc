@@ -37,8 +37,7 @@ void Attempts::Start(AttemptId id, std::string details, Scheduler::Seat seat) {
     entry.attempt.extra |= given_out_.at(id.kind).at(unit);
     given_out_.at(id.kind).at(unit) = true;
   }
-  WorkerState& worker = (*crew_)[id.worker];
-  if (worker.tasks.at(id.kind)++ == 0) worker.owes_since.at(id.kind) = entry.attempt.begun;
+  ++(*crew_)[id.worker].tasks.at(id.kind);
   ++counts_.at(id.kind);
   if (id.kind == pb::TaskId::ORDER) {
     ++wave_news_;

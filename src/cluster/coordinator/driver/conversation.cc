@@ -87,7 +87,7 @@ Duration Conversation::TimeToGather() const {
   return std::min<Duration>(kGatherForEachWorker * setting_->crew->Eligible().size(), kStatusWait);
 }
 
-// A call that times out says only that the worker is slow, which is for Lateness to judge, or that
+// A call that times out says only that the worker is slow, which is for its speed to show, or that
 // it takes no connections, which is for the roster.
 Task<> Conversation::Run() {
   const Fleet fleet = setting_->fleet;

@@ -6,27 +6,6 @@
 #include "cluster/protocol/timing.h"
 
 namespace eshuf {
-namespace {
-
-// Doing without a late machine may cost a job this part of the time that it has waited for it.
-constexpr int kWaitForEachRest = 4;
-
-// Workers that are late together are on a slow machine, which would also be slow to serve their
-// runs. Those would otherwise be moved only after they have held up every puller.
-Crew::Verdicts WithRunsOfSlowMachines(const Roster& roster, Crew::Verdicts verdicts) {
-  std::map<std::string_view, std::vector<Late*>> by_machine;
-  for (auto& [worker, with] : verdicts) {
-    if (with != Late::kTasks || roster.Find(worker)->suspect) continue;
-    by_machine[roster.Find(worker)->machine()].push_back(&with);
-  }
-  for (const auto& [machine, late] : by_machine) {
-    if (late.size() < 2) continue;
-    for (Late* with : late) *with = Late::kPulls;
-  }
-  return verdicts;
-}
-
-}  // namespace
 
 const WorkerState* Crew::Find(WorkerId worker) const {
   const auto state = states_.find(worker);
@@ -38,37 +17,41 @@ bool Crew::TookPart(WorkerId worker) const {
   return state != nullptr && (state->answered || state->tasks != ByKind<uint32_t>{});
 }
 
-ObservedByJob Crew::Observe(WorkerId worker) const {
-  ObservedByJob observed{.was_late = LateWith(worker)};
+Duration Crew::SinceAnswer(WorkerId worker) const {
   const WorkerState* const state = Find(worker);
-  if (state != nullptr && state->answered) {
-    observed.since_answer = fleet_.host.Now() - *state->answered;
-  }
-  return observed;
+  return state != nullptr && state->answered ? fleet_.host.Now() - *state->answered
+                                             : Duration::max();
 }
 
+// Heartbeats can be lost on a crowded link that still carries a task's answers.
 bool Crew::Answers(WorkerId worker) const {
   const Member* const member = fleet_.roster.Find(worker);
-  return member != nullptr &&
-         (member->live || ConditionOf(fleet_.ViewOf(*member), Observe(worker)).live);
+  return member != nullptr && (member->live || fleet_.ViewOf(*member).live ||
+                               fleet_.ViewOf(*member).stalls || SinceAnswer(worker) < kDeadAfter);
+}
+
+bool Crew::IsSilent(WorkerId worker) const {
+  return fleet_.ViewOf(*fleet_.roster.Find(worker)).overdue &&
+         SinceAnswer(worker) > kStatusWait + kLateMargin;
+}
+
+bool Crew::Hangs(WorkerId worker) const {
+  const auto stuck = stuck_.find(worker);
+  return stuck != stuck_.end() && fleet_.host.Now() - stuck->second > kTaskIdleMax;
 }
 
 bool Crew::Reachable(WorkerId worker) const { return !failed_.contains(worker) && Answers(worker); }
 
-Late Crew::LateWith(WorkerId worker) const {
-  const auto late = late_.find(worker);
-  return late != late_.end() ? late->second.with : Late::kNothing;
-}
-
 Duration Crew::LateFor(WorkerId worker) const {
   const auto late = late_.find(worker);
-  return late != late_.end() ? fleet_.host.Now() - late->second.since : 0s;
+  return late != late_.end() ? fleet_.host.Now() - late->second : 0s;
 }
 
-std::tuple<Late, double> Crew::Rank(WorkerId worker) const {
-  const Late late =
-      fleet_.ViewOf(*fleet_.roster.Find(worker)).stalls ? Late::kSigns : LateAsSource(worker);
-  return {late, late == Late::kNothing ? 0 : fleet_.roster.ScoreOf(worker)};
+std::tuple<bool, bool, double> Crew::Rank(WorkerId worker) const {
+  const bool stalls = fleet_.ViewOf(*fleet_.roster.Find(worker)).stalls;
+  if (!stalls && !IsLate(worker)) return {};
+  return {stalls || IsSilent(worker) || cut_off_.contains(worker), true,
+          fleet_.roster.ScoreOf(worker)};
 }
 
 const std::vector<const Member*>& Crew::Eligible() {
@@ -135,33 +118,7 @@ void Crew::NoteFailure(WorkerId worker, std::string_view why) {
                   fleet_.roster.Find(worker)->name(), why);
 }
 
-Duration Crew::LongestWaitForNew(const Verdicts& verdicts) const {
-  Duration longest{};
-  for (const auto [worker, with] : verdicts) {
-    const WorkerState* const state = Find(worker);
-    if (state == nullptr || with <= LateWith(worker)) continue;
-    if (state->tasks[pb::TaskId::PARTITION] == 0) continue;
-    longest = std::max(longest, fleet_.host.Now() - state->owes_since[pb::TaskId::PARTITION]);
-  }
-  return longest;
-}
-
-bool Crew::HasDeliveredSince(WorkerId worker, Instant since) const {
-  const WorkerState* const state = Find(worker);
-  return state != nullptr && std::ranges::max(state->owes_since) > since;
-}
-
-// Of those that are no longer `found` late.
-void Crew::LiftVerdicts(const Verdicts& found, Instant now) {
-  generation_ += std::erase_if(late_, [&](const auto& one) {
-    const auto& [worker, late] = one;
-    return !found.contains(worker) && (now >= late.until || late.with == Late::kSigns ||
-                                       HasDeliveredSince(worker, late.judged));
-  });
-}
-
-void Crew::Review(const Verdicts& verdicts) {
-  const Verdicts found = WithRunsOfSlowMachines(fleet_.roster, verdicts);
+void Crew::Review(const std::set<WorkerId>& late) {
   const Instant now = fleet_.host.Now();
   for (const WorkerId worker : room_.TakeRefusers()) {
     if (!any_unseated_) break;
@@ -170,18 +127,20 @@ void Crew::Review(const Verdicts& verdicts) {
   }
   generation_ += std::erase_if(
       failed_, [&](const auto& failure) { return now - failure.second >= kRestAfterFailure; });
-  LiftVerdicts(found, now);
-  const Duration rest =
-      LongestWaitForNew(found) * fleet_.roster.MachinesUsable() / kWaitForEachRest;
-  for (const auto [worker, with] : found) {
-    Lateness& late = late_.try_emplace(worker, Late::kNothing, now, now + rest).first->second;
-    late.judged = now;
-    Late& known = late.with;
-    if (with != known) ++generation_;
-    if (with <= std::exchange(known, with) || fleet_.roster.Find(worker)->suspect) continue;
-    constexpr std::array kWhat{"", "its tasks", "its runs", "a sign of life"};
-    fleet_.host.Log("worker_late", "job {:016x}: {} is late with {}", job_,
-                    fleet_.roster.Find(worker)->name(), kWhat.at(static_cast<size_t>(with)));
+  std::erase_if(stuck_,
+                [this](const auto& one) { return !fleet_.roster.Find(one.first)->stuck(); });
+  for (const auto& [worker, state] : states_) {
+    if (state.tasks != ByKind<uint32_t>{} && fleet_.roster.Find(worker)->stuck())
+      stuck_.emplace(worker, now);
+  }
+  generation_ += std::erase_if(late_, [&](const auto& one) { return !late.contains(one.first); });
+  for (const WorkerId worker : late) {
+    if (!late_.emplace(worker, now).second) continue;
+    ++generation_;
+    const Member& member = *fleet_.roster.Find(worker);
+    if (member.suspect) continue;
+    fleet_.host.Log("worker_late", "job {:016x}: {} is {}", job_, member.name(),
+                    IsSilent(worker) ? "silent" : "slow");
   }
   changed_ = needs_review();
   generation_reviewed_ = generation();

@@ -26,8 +26,7 @@ template <typename T>
 using ByKind = std::array<T, pb::TaskId::Kind_ARRAYSIZE>;
 
 struct WorkerState {
-  ByKind<uint32_t> tasks{};      // Under way.
-  ByKind<Instant> owes_since{};  // When it last delivered a result, or was given work while idle.
+  ByKind<uint32_t> tasks{};  // Under way.
   std::optional<Instant> answered;
   bool given_runs = false;
   uint64_t unsent_bytes = 0;  // As it last answered. See TaskStatuses.
@@ -35,8 +34,6 @@ struct WorkerState {
 
 class Crew {
  public:
-  using Verdicts = std::map<WorkerId, Late>;
-
   Crew(Fleet fleet, JobId job, const Sizing& sizing)
       : fleet_(fleet),
         job_(job),
@@ -66,26 +63,31 @@ class Crew {
 
   [[nodiscard]] bool TookPart(WorkerId worker) const;
 
-  // What the job knows of the worker, but for its waits, which Lateness measures.
-  [[nodiscard]] ObservedByJob Observe(WorkerId worker) const;
-
   // It answers, though perhaps slowly.
   [[nodiscard]] bool Answers(WorkerId worker) const;
 
   // It does, and has not just failed.
   [[nodiscard]] bool Reachable(WorkerId worker) const;
 
-  [[nodiscard]] Late LateWith(WorkerId worker) const;
-  [[nodiscard]] Duration LateFor(WorkerId worker) const;
+  // Its heartbeat is overdue, and so is its answer to the job.
+  [[nodiscard]] bool IsSilent(WorkerId worker) const;
 
-  [[nodiscard]] Late LateAsSource(WorkerId worker) const { return LateWith(worker); }
+  // Its disk has long hung, unlike others. No slowness all over explains that.
+  [[nodiscard]] bool Hangs(WorkerId worker) const;
+
+  // See stragglers.h.
+  [[nodiscard]] bool IsLate(WorkerId worker) const { return late_.contains(worker); }
+  [[nodiscard]] Duration LateFor(WorkerId worker) const;
 
   // If not, no worker is late or failing, and none had changed at the last review.
   [[nodiscard]] bool troubled() const { return changed_ || !late_.empty() || !failed_.empty(); }
 
   // Lower for a better worker. All that are on time rank alike. One that stalls keeps its work, but
   // is the last to get more.
-  [[nodiscard]] std::tuple<Late, double> Rank(WorkerId worker) const;
+  [[nodiscard]] std::tuple<bool, bool, double> Rank(WorkerId worker) const;
+  [[nodiscard]] bool IsOnTime(WorkerId worker) const {
+    return Rank(worker) == std::tuple(false, false, 0.0);
+  }
 
   // The workers that may be given tasks, starting from a place of this job's own. Late ones, and
   // smaller ones than the job was planned for, are among them only if there are no others. See also
@@ -108,10 +110,8 @@ class Crew {
   // that are no larger count as too small. False if there is no larger one to try or to wait for.
   bool TurnToLargerThan(WorkerId worker);
 
-  // Call regularly, with all workers that are late now. One that loses its work to others is not
-  // late any more, and would be again with the next. So it stays late for a while, unless it
-  // delivers a result or was only silent.
-  void Review(const Verdicts& verdicts);
+  // Call regularly, with all workers that are late now.
+  void Review(const std::set<WorkerId>& late);
 
   [[nodiscard]] bool needs_review() const { return generation_reviewed_ != generation(); }
 
@@ -121,19 +121,10 @@ class Crew {
     return generation_ + fleet_.roster.usable_generation();
   }
 
-  struct Lateness {
-    Late with;
-    Instant since;
-    Instant until;   // At least.
-    Instant judged;  // When it was last found so.
-  };
-
-  void LiftVerdicts(const Verdicts& found, Instant now);
+  [[nodiscard]] Duration SinceAnswer(WorkerId worker) const;
   [[nodiscard]] bool IsTooSmall(const Member& worker) const {
     return worker.heartbeat.memory_bytes() < memory_bytes_;
   }
-  [[nodiscard]] Duration LongestWaitForNew(const Verdicts& verdicts) const;
-  [[nodiscard]] bool HasDeliveredSince(WorkerId worker, Instant since) const;
 
   Fleet fleet_;
   JobId job_;
@@ -143,7 +134,8 @@ class Crew {
   Duration usual_stall_{};
   std::set<WorkerId> cut_off_;
   std::unordered_map<WorkerId, WorkerState> states_;
-  std::map<WorkerId, Lateness> late_;
+  std::map<WorkerId, Instant> late_;  // Since when.
+  std::map<WorkerId, Instant> stuck_;
   std::map<WorkerId, Instant> failed_;
   std::map<WorkerId, Instant> full_;  // When its disk last had no room for a task.
   uint64_t generation_ = 1;

@@ -39,8 +39,8 @@ ExchangeDriver::ExchangeDriver(Fleet fleet, Plan& plan, SegmentGoal goal,
                 SegmentBytesForEachCell(plan.slots, job_)),
       // Waits for users' files say little of the workers, and one team's mount must not mark them
       // for all. Nor must a rebuild, whose tasks are too short to compare.
-      lateness_(fleet, crew_, FirstGuess(plan.sizing),
-                plan.slots.all_stored() && job_.wanted().empty(), job_.has_waves()),
+      stragglers_(fleet, crew_, FirstGuess(plan.sizing),
+                  plan.slots.all_stored() && job_.wanted().empty(), job_.has_waves()),
       began_(fleet.host.Now()),
       keep_alive_(fleet.host) {
   for (const auto& [worker, found] : surveys) runs_.Adopt(*worker, found);
@@ -96,7 +96,7 @@ void ExchangeDriver::TakeNews() {
     if (attempt->failure) {
       NoteFailure(*attempt, *attempt->failure);
     } else {
-      lateness_.NoteDelivered(*attempt);
+      stragglers_.NoteDelivered(*attempt);
       last_failure_.clear();
     }
     if (attempt->kind == pb::TaskId::PARTITION) {
@@ -135,9 +135,9 @@ Duration ExchangeDriver::ReviewInterval() const {
 
 void ExchangeDriver::Review() {
   reviewed_ = fleet_.host.Now();
-  const std::set<WorkerId> stragglers = segments_.Measure(!runs_.complete());
-  crew_.set_usual_stall(std::max(segments_.speeds().usual_stall(), lateness_.usual_stall()));
-  crew_.Review(lateness_.Judge(attempts_.UnderWay(), stragglers, segments_.time_left()));
+  const std::set<WorkerId> slow = segments_.Measure(!runs_.complete());
+  crew_.set_usual_stall(std::max(segments_.speeds().usual_stall(), stragglers_.usual_stall()));
+  crew_.Review(stragglers_.Find(attempts_.UnderWay(), slow, segments_.time_left()));
   runs_.Review();
   segments_.Review();
   // Order tasks must not keep other jobs out while a block is out of reach, or its run has no room.
@@ -156,7 +156,7 @@ void ExchangeDriver::Review() {
 void ExchangeDriver::ReviewRoom() {
   const bool all_late = crew_.room().refusing() &&
                         std::ranges::all_of(attempts_.UnderWay(), [this](const Attempt* attempt) {
-                          return crew_.LateWith(attempt->worker) != Late::kNothing;
+                          return crew_.IsLate(attempt->worker);
                         });
   try {
     crew_.room().Review(best_fraction_, all_late && supply_.waiting_for().empty());

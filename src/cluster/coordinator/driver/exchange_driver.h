@@ -10,11 +10,11 @@
 #include "cluster/coordinator/driver/attempts.h"
 #include "cluster/coordinator/driver/block_supply.h"
 #include "cluster/coordinator/driver/crew.h"
-#include "cluster/coordinator/driver/lateness.h"
 #include "cluster/coordinator/driver/plan.h"
 #include "cluster/coordinator/driver/run_planner.h"
 #include "cluster/coordinator/driver/segment_planner.h"
 #include "cluster/coordinator/driver/shuffle.h"
+#include "cluster/coordinator/driver/stragglers.h"
 #include "cluster/coordinator/driver/wave_turner.h"
 #include "cluster/protocol/ids.h"
 
@@ -70,7 +70,7 @@ class ExchangeDriver {
   BlockSupply supply_;
   RunPlanner runs_;
   SegmentPlanner segments_;
-  Lateness lateness_;
+  Stragglers stragglers_;
   std::optional<WaveTurner> waves_;  // Unless the job is one wave.
 
   Instant reviewed_;

@@ -21,7 +21,7 @@ HolderNames::Name HolderNames::NameOf(const Roster& roster, WorkerId worker) {
                           .begin = static_cast<uint32_t>(begin),
                           .size = static_cast<uint32_t>(fields_.size() - begin),
                           .silent = !member->live,
-                          .late = member->late != Late::kNothing};
+                          .late = member->late()};
 }
 
 void HolderNames::Append(const Roster& roster, std::span<const WorkerId> holders, WorkerId reader,

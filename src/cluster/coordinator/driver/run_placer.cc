@@ -180,8 +180,8 @@ RunPlacer::Stretch RunPlacer::AtHome(SlotRange range, bool needs_room) {
   const WorkerId worker = home.worker;
   range.end = std::min({range.end, home.slots.end, range.begin + kSlotsInAStep});
   if (!thin_ && home.holds_all && std::cmp_less(Lead(worker), slots_->bytes(range.begin)) &&
-      crew_->IsSeated(worker) && std::get<Late>(crew_->Rank(worker)) == Late::kNothing &&
-      !IsBehind(worker) && !supply_->DoubtsAny(range) &&
+      crew_->IsSeated(worker) && crew_->IsOnTime(worker) && !IsBehind(worker) &&
+      !supply_->DoubtsAny(range) &&
       (!needs_room || fleet_.roster.disks().HasRoom(worker, RunBytes(range), DiskUse::kWork))) {
     return {.slots = range, .worker = worker};
   }

@@ -50,7 +50,7 @@ struct Placing {
 
   void MakeLate(WorkerId worker) {
     cluster.roster.AddToScore(worker, 1);
-    crew.Review({{worker, Late::kSigns}});
+    crew.Review({worker});
   }
 
   // How many slots each worker gets.

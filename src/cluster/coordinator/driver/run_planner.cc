@@ -287,7 +287,7 @@ void RunPlanner::Ended(const Attempt& attempt) {
 // pieces that they have. So a late run just moves. Each time it waits twice as long first, in case
 // it would be late anywhere.
 bool RunPlanner::ShouldMove(const PlannedRun& run) const {
-  if (crew_->LateAsSource(run.worker) < (run.done ? Late::kPulls : Late::kTasks)) return false;
+  if (!crew_->IsLate(run.worker)) return false;
   const Duration waited = std::min(crew_->LateFor(run.worker), fleet_.host.Now() - run.placed);
   return waited >= kLateMargin * ((1 << table_.Moves(run.slots.begin)) - 1) &&
          placer_.HasBetterThan(run.worker, run.slots);

@@ -20,12 +20,19 @@ constexpr TaskKind kOrder = pb::TaskId::ORDER;
 // would.
 constexpr Duration kStartPatience = 1s;
 
-// A split must gain this share of the whole job's time, and more once splits have wasted much. So
-// they become rare before their waste can keep a job from ending.
+// A split must gain this share of the whole job's time. It must gain more when it is late, since
+// all workers then read more waves again, and once splits have wasted much. So they become rare
+// before their waste can keep a job from ending.
 constexpr double kGainMin = 0.03;
 
 // Reading all waves again for a few places takes about this share of the whole job's time.
 constexpr double kRescanShare = 0.25;
+
+// The first pulls wait for connections, and end in bunches. So no task is split for its speed until
+// so many waves have been measured, within these shares of the work.
+constexpr double kFirstWaves = 2;
+constexpr double kFirstShareMin = 0.06;
+constexpr double kFirstShareMax = 0.25;
 
 // Beyond this share of the work, its pace is only that of the last workers.
 constexpr double kMostDone = 0.8;
@@ -106,7 +113,7 @@ void SegmentPlanner::Adopt(const std::vector<WorkerSurvey>& surveys) {
 
 // A holder that is silent for a moment is waited for as long as doing without it would take.
 bool SegmentPlanner::CountsAsHolder(WorkerId worker) const {
-  return crew_->Reachable(worker) && (crew_->LateWith(worker) != Late::kSigns ||
+  return crew_->Reachable(worker) && (!crew_->IsLate(worker) || !crew_->IsSilent(worker) ||
                                       Seconds(crew_->LateFor(worker)) < RescanSeconds());
 }
 
@@ -147,19 +154,22 @@ std::set<WorkerId> SegmentPlanner::Measure(bool runs_missing) {
   cells_left = std::max(cells_left, 0.0);
   horizon_ = cells_left / capacity_;
   const Instant now = fleet_.host.Now();
-  if (most_done_ == 0 && attempts_->Orders().empty()) began_ = now;
-  if (const double done = 1 - (cells_left / cells_wanted_); done > most_done_) {
+  const double seen = speeds_.cells_seen() / cells_wanted_;
+  if (seen == 0 && attempts_->Orders().empty()) began_ = now;
+  if (const double done = 1 - (cells_left / cells_wanted_); done > most_done_ && seen > 0) {
     most_done_ = done;
-    if (done < kMostDone || lap_ == 0) lap_ = Seconds(now - began_) / done;
+    if (done < kMostDone || lap_ == 0) lap_ = Seconds(now - began_) / seen;
   }
-  speeds_.Follow(attempts_->Orders(), {.now = now,
-                                       .horizon = std::max(horizon_, lap_ * (1 - most_done_)),
-                                       .slack = Seconds(fleet_.slack()),
-                                       .wait_share = crew_->WaitShare(),
-                                       .crowded = crew_->crowded(),
-                                       .excused = runs_missing && !job_->has_waves()});
+  speeds_.Follow(attempts_->Orders(),
+                 {.now = now,
+                  .horizon = lap_ > 0 ? lap_ * (1 - most_done_) : horizon_,
+                  .slack = Seconds(fleet_.slack()),
+                  .wait_share = [this](WorkerId) { return crew_->WaitShare(); },
+                  .crowded = crew_->crowded(),
+                  .excused = runs_missing && !job_->has_waves()});
   // A stalled task in waves says nothing of its worker as a source, and its delay keeps heirs off.
-  if (job_->has_waves()) return {};
+  if (job_->has_waves() || (crew_->crowded() && !waiting_.empty() && !crew_->room().refusing()))
+    return {};
   stragglers.insert(speeds_.stalled().begin(), speeds_.stalled().end());
   return stragglers;
 }
@@ -248,7 +258,7 @@ double SegmentPlanner::RescanSeconds() const {
 bool SegmentPlanner::MustHandOn(const Attempt& attempt) const {
   const Member& worker = *fleet_.roster.Find(attempt.worker);
   if (crew_->IsEligible(attempt.worker)) return false;
-  const bool hangs = worker.stuck() && fleet_.host.Now() - attempt.gained > kTaskIdleMax;
+  const bool hangs = crew_->Hangs(attempt.worker) && crew_->LateFor(attempt.worker) > kTaskIdleMax;
   const bool leaves = worker.duty == Duty::kLeaves && attempt.waves_lacked > 0;
   return (hangs || leaves || crew_->cut_off().contains(attempt.worker)) &&
          !crew_->Eligible().empty();
@@ -288,7 +298,8 @@ SegmentPlanner::Survey SegmentPlanner::LookAhead() const {
   outlook.end_min = horizon_;
   outlook.rescan = RescanSeconds();
   outlook.gain_min = Seconds(kLateMargin + speeds_.usual_stall()) +
-                     (lap * (kGainMin + (2 * std::pow(cells_wasted_ / cells_wanted_, 2))));
+                     (lap * ((kGainMin * (1 + (2 * most_done_))) +
+                             (2 * std::pow(cells_wasted_ / cells_wanted_, 2))));
   boost::unordered_flat_map<uint64_t, size_t> indexes(eligible);
   for (const Member* worker : survey.workers) indexes.emplace(worker->id(), indexes.size());
   std::vector<uint64_t>& memory_taken = survey.memory_taken;
@@ -309,11 +320,16 @@ SegmentPlanner::Survey SegmentPlanner::LookAhead() const {
                              .done = speeds_.DoneBy(*attempt),
                              .narrows = job_->has_waves()});
   }
+  const double waves = job_->waves().count();
+  const bool is_early = waves > 0 && speeds_.cells_seen() <
+                                         cells_wanted_ * std::clamp(kFirstWaves / waves,
+                                                                    kFirstShareMin, kFirstShareMax);
   const bool all_stall = std::ranges::all_of(crew_->Eligible(), [this](const Member* one) {
     return speeds_.stalled().contains(one->id());
   });
   for (size_t index = 0; const Member* worker : survey.workers) {
-    const auto [speed, speed_max, delay] = speeds_.Of(worker->id());
+    auto [speed, speed_max, delay] = speeds_.Of(worker->id());
+    if (is_early) speed_max = std::max(speed_max, capacity_);
     outlook.workers.push_back({.speed = speed / unit,
                                .speed_max = speed_max / unit,
                                .delay = delay,
@@ -325,8 +341,31 @@ SegmentPlanner::Survey SegmentPlanner::LookAhead() const {
   return survey;
 }
 
+// A task of one wave that is given up goes on, so its work is done twice. In a crowd, that finds no
+// idle worker while first tasks wait.
+bool SegmentPlanner::MayRedo(const Attempt& attempt) const {
+  if (job_->has_waves() || crew_->IsLate(attempt.worker)) return true;
+  return (waiting_.empty() || !crew_->crowded()) &&
+         fleet_.scheduler.extra().TrySpend(*fleet_.roster.Find(attempt.worker));
+}
+
+// Whole tasks were counted out evenly. With a worker fewer, its share of them would make a last
+// round of their own, so that share is cut into cells.
+void SegmentPlanner::OpenWaitingShare() {
+  const size_t workers = crew_->Eligible().size();
+  if (!CutsRanges() || workers >= fewest_workers_) return;
+  const size_t before = std::exchange(fewest_workers_, workers);
+  for (size_t left = std::min(DivideUp(waiting_.size() * (before - workers), before), workers);
+       left > 0; --left) {
+    open_.insert(waiting_.back());
+    waiting_.pop_back();
+  }
+  bid_.tasks_waiting = waiting_.size();
+}
+
 // Neighbouring units go to one heir as one task, since each task makes pulls of its own.
 void SegmentPlanner::Split() {
+  OpenWaitingShare();
   if (attempts_->Orders().empty() && open_.empty()) return;
   Settle();
   Survey survey = LookAhead();
@@ -335,7 +374,7 @@ void SegmentPlanner::Split() {
     const uint32_t kept = splits.kept[index];
     if (kept == survey.outlook.tasks[index++].units) continue;
     const std::vector<CellRange> units = UnitsOf(task->places());
-    if (kept >= units.size()) continue;
+    if (kept >= units.size() || !MayRedo(*task)) continue;
     fleet_.host.Log("task_split", "job {:016x}: {} gives up {} of {} cells, at {:.0f}%", job_->id(),
                     fleet_.roster.Find(task->worker)->name(), task->places_end - units[kept].begin,
                     task->places().size(), 100 * speeds_.DoneBy(*task));
@@ -356,7 +395,7 @@ void SegmentPlanner::Split() {
       const Member& heir = *survey.workers[index];
       if (RoomOf(heir, memory_taken) == 0 || !Give(range, heir)) continue;
       memory_taken += OrderTaskBytes(*job_, range.size(), sizing_.memory, memory_taken);
-      cells_moved_ += range.size();
+      if (attempts_->Get(OrderOn(heir.id(), range)).extra) cells_moved_ += range.size();
     }
   }
   Settle();
@@ -415,13 +454,15 @@ void SegmentPlanner::RecallAll() {
 
 void SegmentPlanner::Dispatch(bool may_pull) {
   const bool look_at_all = may_pull && std::exchange(split_due_, false);
-  if (look_at_all && job_->has_waves()) GiveAllWaiting();
+  if (job_->has_waves()) {
+    if (look_at_all) GiveAllWaiting();
+  } else {
+    bid_.tasks_waiting = may_pull ? waiting_.size() : 0;
+    bid_.workers = crew_->Eligible().size();
+    const bool needs_seats = look_at_all && !waiting_.empty();
+    fleet_.scheduler.Fill(needs_seats ? crew_->Eligible() : std::span<const Member* const>());
+  }
   if (look_at_all && !crew_->Eligible().empty()) Split();
-  if (job_->has_waves()) return;
-  bid_.tasks_waiting = may_pull ? waiting_.size() : 0;
-  bid_.workers = crew_->Eligible().size();
-  const bool needs_seats = look_at_all && !waiting_.empty();
-  fleet_.scheduler.Fill(needs_seats ? crew_->Eligible() : std::span<const Member* const>());
 }
 
 // The shares of workers that are missing or full are split among the others.

@@ -106,6 +106,8 @@ class SegmentPlanner {
   [[nodiscard]] bool MustHandOn(const Attempt& attempt) const;
   [[nodiscard]] uint32_t RoomOf(const Member& worker, uint64_t memory_taken) const;
   [[nodiscard]] Survey LookAhead() const;
+  [[nodiscard]] bool MayRedo(const Attempt& attempt) const;
+  void OpenWaitingShare();
   void Split();
 
   bool Give(CellRange range, const Member& worker);
@@ -123,6 +125,7 @@ class SegmentPlanner {
   double cell_bytes_;  // What a cell takes on disk, about.
   uint32_t cells_wanted_ = 0;
   uint32_t task_cells_ = 1;  // Of the largest of the goal's ranges.
+  size_t fewest_workers_ = crew_->Eligible().size();
   uint64_t cells_moved_ = 0;
   double cells_wasted_ = 0;  // What tasks had done of the places that they gave up.
 

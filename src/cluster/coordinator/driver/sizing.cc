@@ -177,7 +177,7 @@ Sizing SizeJob(const Roster& roster, uint64_t records, uint64_t bytes, bool crow
   if (job.holders == 0) throw Error(ErrorKind::kUnavailable, "no worker is live");
   const std::vector<const Member*> seated = KeepSeated(WorkersAtHand(roster));
   job.workers = seated.size();
-  const uint64_t on_time = std::ranges::count(seated, Late::kNothing, &Member::late);
+  const uint64_t on_time = std::ranges::count(seated, false, &Member::late);
 
   Sizing sizing{.memory = job.memory,
                 .cores = job.cores,

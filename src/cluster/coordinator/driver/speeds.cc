@@ -28,6 +28,9 @@ constexpr double kStallMemory = 30;
 // has.
 constexpr double kTimesPlausibleMax = 8;
 
+// Of the time in which a task only waits for late sources, so much may be its own worker's fault.
+constexpr double kStuckShare = 0.25;
+
 // A worker that is nearly always idle cannot show how much quicker than the median it is.
 constexpr double kSpeedupMax = 3;
 
@@ -77,6 +80,7 @@ void Speeds::Note(const Attempt& attempt) {
   if (attempt.started || status.done()) {
     news.seconds_idle = std::max(std::min(news.seconds_idle.value_or(idle), idle), 0.0);
   }
+  news.awaits_sources |= !status.stuck_on().empty();
   news.has_work_left |= gain > 0 || seen->done < 1;
 }
 
@@ -87,21 +91,24 @@ void Speeds::NoteEnded(const Attempt& attempt) {
 }
 
 // A silence puts a worker behind, but says nothing of its speed. Nor does a wait for memory.
-void Speeds::Count(Track& track, const News& news, const Setting& setting) const {
+void Speeds::Count(WorkerId worker, Track& track, const News& news, const Setting& setting) const {
   const Instant from = std::max(track.counted, news.begun);
   track.counted = std::max(from, news.heard);
   track.silence = std::max(Seconds(setting.now - track.counted) - Seconds(kStatusWait), 0.0);
   const double passed = Seconds(track.counted - from);
   if (setting.excused && news.cells == 0) return;
   if (!news.seconds_idle) {
-    track.stall += passed * setting.wait_share;
+    track.stall += passed * setting.wait_share(worker);
     return;
   }
-  const double busy = std::max(passed - *news.seconds_idle, 0.0);
+  const double busy = std::max(passed - *news.seconds_idle, 0.0) *
+                      (news.awaits_sources && news.cells == 0 ? kStuckShare : 1);
   const double explained = track.usual.cells > 0 ? news.cells / track.usual.Speed() : 0;
   if (news.has_work_left)
     track.lately.Add({news.cells, std::min(busy, std::max(explained, kAnswerTime))});
   track.stall += busy;
+  const double memory = (setting.horizon / 2) + (kTimesPlausibleMax * usual_stall_);
+  track.usual.Fade(std::exp(-busy / std::max(memory, kMemoryMin)));
   const Effort all = track.Total();
   if (track.lately.cells <= kStallSpeed * all.Speed() * track.lately.seconds) return;
   track.longest =
@@ -115,8 +122,6 @@ void Speeds::Follow(std::span<const Attempt* const> tasks, const Setting& settin
   const double passed = Seconds(setting.now - followed_.value_or(setting.now));
   followed_ = setting.now;
   crowded_ = setting.crowded;
-  const double kept = std::exp(
-      -passed / std::max((setting.horizon / 2) + (kTimesPlausibleMax * usual_stall_), kMemoryMin));
   all_.Fade(std::exp(-passed / kMemoryMin));
   all_.seconds += passed;
   for (auto& [worker, track] : tracks_) {
@@ -124,9 +129,9 @@ void Speeds::Follow(std::span<const Attempt* const> tasks, const Setting& settin
     track.longest = std::max(track.longest - (passed / kStallMemory), 0.0);
     const News news = std::exchange(track.news, {});
     all_.cells += news.cells;
+    cells_seen_ += news.cells;
     if (!track.tasks.empty()) {
-      track.usual.Fade(kept);
-      Count(track, news, setting);
+      Count(WorkerId(worker), track, news, setting);
     } else {
       // A worker without tasks cannot show that it has recovered, so its stall just fades.
       track.stall += std::exchange(track.silence, 0);
@@ -163,14 +168,14 @@ void Speeds::Compare(const Setting& setting) {
   }
 }
 
-// Progress comes in bursts, so a measurement may be off by a stall's length.
+// Progress comes in bursts between stalls, whose errors add up as in a random walk.
 Speeds::Forecast Speeds::Of(WorkerId worker) const {
   const auto found = tracks_.find(worker);
   const Track none;
   const Track& track = found != tracks_.end() ? found->second : none;
   const double least = median_ / 1e6;
-  const double doubt = usual_stall_ + kMargin;
   const auto [cells, seconds] = track.Total();
+  const double doubt = kMargin + std::sqrt(usual_stall_ * std::max(seconds, usual_stall_));
   const double speed =
       std::clamp((cells + (median_ * doubt)) / (seconds + doubt), least, kSpeedupMax * median_);
   const double most =

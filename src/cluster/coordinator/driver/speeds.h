@@ -8,6 +8,8 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
+#include <functional>
+#include <optional>
 #include <set>
 #include <span>
 #include <vector>
@@ -27,9 +29,10 @@ class Speeds {
   // What holds for the whole job at one review.
   struct Setting {
     Instant now;
-    double horizon = 0;     // The seconds that the job still needs.
-    double slack = 0;       // In seconds.
-    double wait_share = 0;  // Of the time before a task starts, so much counts as a stall.
+    double horizon = 0;  // The seconds that the job still needs.
+    double slack = 0;    // In seconds.
+    // Of the time before a worker starts any task, so much counts as a stall.
+    std::function<double(WorkerId)> wait_share;
     bool crowded = false;
     bool excused = false;  // The tasks wait for runs, and cannot tell so.
   };
@@ -59,6 +62,9 @@ class Speeds {
   // The cells a second that all workers together have lately done, busy or not.
   [[nodiscard]] double rate() const { return all_.Speed(); }
 
+  // All the cells that it has seen done.
+  [[nodiscard]] double cells_seen() const { return cells_seen_; }
+
   // Those whose stall has outlasted the patience.
   [[nodiscard]] const std::set<WorkerId>& stalled() const { return stalled_; }
 
@@ -87,7 +93,8 @@ class Speeds {
   struct News {
     double cells = 0;
     std::optional<double> seconds_idle;  // Of the busiest task that has started.
-    bool has_work_left = false;          // Otherwise it only stores its last parts.
+    bool awaits_sources = false;
+    bool has_work_left = false;  // Otherwise it only stores its last parts.
     Instant begun = Instant::max();
     Instant heard;
   };
@@ -107,13 +114,14 @@ class Speeds {
   };
 
   void Note(const Attempt& attempt);
-  void Count(Track& track, const News& news, const Setting& setting) const;
+  void Count(WorkerId worker, Track& track, const News& news, const Setting& setting) const;
   void Compare(const Setting& setting);
 
   Work work_;
   double median_;
   double usual_stall_ = 0;
   double patience_ = 0;
+  double cells_seen_ = 0;
   bool any_delivered_ = false;
   bool crowded_ = false;
   uint64_t review_ = 1;

@@ -134,22 +134,8 @@ Condition ConditionOf(const Observed& worker, const Norm& norm) {
   condition.stalls = !condition.live && !worker.ousted && worker.silence <= kDeadAfter + norm.slack;
   if (!condition.live && !condition.stalls) return condition;
   condition.suspect = TotalScore(worker, norm) >= norm.suspect_score;
-  if (condition.suspect) condition.late = Late::kTasks;
-  if (worker.was_overdue || worker.silence > LateAfter(norm.silence) + norm.slack)
-    condition.late = Late::kSigns;
+  condition.overdue = worker.was_overdue || worker.silence > LateAfter(norm.silence) + norm.slack;
   return condition;
-}
-
-// Heartbeats can be lost on a crowded link that still carries a task's answers.
-Condition ConditionOf(const Condition& for_all, const ObservedByJob& job) {
-  Condition worker = for_all;
-  const Duration unanswered = job.since_answer.value_or(Duration::max());
-  worker.live |= worker.stalls || unanswered < kDeadAfter;
-  if (worker.late == Late::kSigns && unanswered > kStatusWait + kLateMargin) return worker;
-  // What a suspect has once been late with is not entrusted to it again whenever it stirs.
-  worker.late = worker.suspect ? std::max(Late::kTasks, job.was_late) : Late::kNothing;
-  if (job.for_pulls >= job.patience) worker.late = std::max(worker.late, Late::kPulls);
-  return worker;
 }
 
 }  // namespace eshuf

@@ -6,7 +6,6 @@
 #include <functional>
 #include <limits>
 #include <map>
-#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -21,14 +20,6 @@ enum class Reach : uint8_t {
   kMute,         // It is heard, but has not said which blobs it has, though it was asked.
   kUnreachable,  // It is heard, but takes no connections. That counts as silence.
   kSilent,
-};
-
-// What a worker is late with. Each includes those before it.
-enum class Late : uint8_t {
-  kNothing,
-  kTasks,  // It gets no more, and those that it has get a second attempt.
-  kPulls,  // Its runs are made again elsewhere.
-  kSigns,  // Of life. Its segments are made again too.
 };
 
 enum class DiskState : uint8_t {
@@ -50,10 +41,11 @@ struct Condition {
   bool stalls = false;   // It is not, but others have lately come back from as long a silence.
   bool expected = true;  // If not, its silence is no sign that the coordinator is cut off.
   bool suspect = false;  // Its score stands out, so it is late for every job.
-  Late late = Late::kNothing;
+  bool overdue = false;  // Its heartbeat is, compared with the others'.
   DiskState disk = DiskState::kSound;
   Duty duty = Duty::kServes;
 
+  [[nodiscard]] bool late() const { return suspect || overdue; }
   [[nodiscard]] bool drains() const { return duty >= Duty::kLeaves; }
   [[nodiscard]] bool takes_work() const { return live && !drains(); }
   [[nodiscard]] bool disk_fails() const { return disk != DiskState::kSound; }
@@ -100,18 +92,7 @@ struct Norm {
 Norm NormOf(std::span<const Observed> workers);
 Duration SlackOf(std::span<const Observed> workers);  // As in that.
 
-// For all jobs. Never more than half of the workers are suspects.
+// Never more than half of the workers are suspects.
 Condition ConditionOf(const Observed& worker, const Norm& norm);
-
-// What one job has observed of a worker.
-struct ObservedByJob {
-  std::optional<Duration> since_answer;  // To a question about a task.
-  std::optional<Duration> for_pulls;     // For how long enough pullers have found it late.
-  Duration patience{};                   // What doing without its machine would cost the job.
-  Late was_late = Late::kNothing;
-};
-
-// For one job, given what it is for all.
-Condition ConditionOf(const Condition& for_all, const ObservedByJob& job);
 
 }  // namespace eshuf

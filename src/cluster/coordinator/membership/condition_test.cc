@@ -30,9 +30,9 @@ TEST(Condition, OfAWorkerAmongSoundOnes) {
   };
   const std::vector<Case> cases{
       {"well", {.silence = 700ms}, Live()},
-      {"overdue", {.silence = 800ms}, Live({.late = Late::kSigns})},
-      {"still overdue", {.silence = 700ms, .was_overdue = true}, Live({.late = Late::kSigns})},
-      {"nearly dead", {.silence = 2500ms}, Live({.late = Late::kSigns})},
+      {"overdue", {.silence = 800ms}, Live({.overdue = true})},
+      {"still overdue", {.silence = 700ms, .was_overdue = true}, Live({.overdue = true})},
+      {"nearly dead", {.silence = 2500ms}, Live({.overdue = true})},
       {"dead", {.silence = 2600ms, .was_overdue = true, .score = 12}, {}},
       {"long dead", {.silence = 10min}, {.expected = false}},
       {"ousted", {.ousted = true}, {}},
@@ -40,8 +40,8 @@ TEST(Condition, OfAWorkerAmongSoundOnes) {
       {"just found unreachable", {.refuses_calls = true}, Live()},
       {"unreachable", {.silence = 3s, .refuses_calls = true}, {.reach = Reach::kUnreachable}},
       {"once late", {.score = 1}, Live()},
-      {"suspect", {.score = 2}, Live({.suspect = true, .late = Late::kTasks})},
-      {"both", {.silence = 1s, .score = 2}, Live({.suspect = true, .late = Late::kSigns})},
+      {"suspect", {.score = 2}, Live({.suspect = true})},
+      {"both", {.silence = 1s, .score = 2}, Live({.suspect = true, .overdue = true})},
       {"read-only", {.disk_unwritable = true}, Live({.disk = DiskState::kFails})},
       {"hung", {.disk_stalls = true}, Live({.disk = DiskState::kStuck})},
       {"drained", {.drained = true, .gave_notice = true}, Live({.duty = Duty::kDrained})},
@@ -55,38 +55,6 @@ TEST(Condition, OfAWorkerAmongSoundOnes) {
     const std::vector<Observed> workers{observed, {.machine = "b"}, {.machine = "c"}};
     EXPECT_EQ(ConditionOf(observed, NormOf(workers)), expected) << what;
   }
-}
-
-TEST(Condition, OfAWorkerInAJob) {
-  struct Case {
-    const char* what;
-    Condition for_all;
-    ObservedByJob observed;
-    Late late;
-  };
-  const Condition overdue = Live({.late = Late::kSigns});
-  const Condition suspect = Live({.suspect = true, .late = Late::kTasks});
-  const std::vector<Case> cases{
-      {"well", Live(), {}, Late::kNothing},
-      {"holds up pullers", Live(), {.for_pulls = 0s}, Late::kPulls},
-      {"not for long", Live(), {.for_pulls = 1s, .patience = 2s}, Late::kNothing},
-      {"recovered", Live(), {.was_late = Late::kPulls}, Late::kNothing},
-      {"overdue", overdue, {}, Late::kSigns},
-      {"overdue to the job too", overdue, {.since_answer = 700ms}, Late::kSigns},
-      {"overdue, but answers", overdue, {.since_answer = 400ms}, Late::kNothing},
-      {"answers, but is slow", overdue, {.since_answer = 0s, .for_pulls = 0s}, Late::kPulls},
-      {"suspect", suspect, {}, Late::kTasks},
-      {"suspect that stirs", suspect, {.was_late = Late::kPulls}, Late::kPulls},
-  };
-  for (const auto& [what, for_all, observed, late] : cases) {
-    EXPECT_EQ(ConditionOf(for_all, observed).late, late) << what;
-  }
-}
-
-TEST(Condition, AWorkerIsLiveForAJobWhileItAnswersThatJob) {
-  EXPECT_TRUE(ConditionOf(Condition(), ObservedByJob{.since_answer = 2s}).live);
-  EXPECT_FALSE(ConditionOf(Condition(), ObservedByJob{.since_answer = 3s}).live);
-  EXPECT_FALSE(ConditionOf(Condition(), ObservedByJob()).live);
 }
 
 // Workers 0 to 11, three on each machine.
@@ -147,7 +115,7 @@ TEST(Condition, SuspectsAreNeverMoreThanHalf) {
 }
 
 TEST(Condition, WhatMostWorkersShareMarksNone) {
-  const auto is_late = [](const Condition& one) { return one.late != Late::kNothing; };
+  const auto is_late = [](const Condition& one) { return one.late(); };
   std::vector<Observed> workers = FourMachines();
   workers[0] = {.machine = "a", .silence = 900ms, .disk_stalls = true};
   EXPECT_THAT(Those(workers, is_late), ElementsAre(0));
@@ -172,14 +140,13 @@ TEST(Condition, OnlyTheStallsOfSeveralMachinesLengthenTheWaits) {
   const std::vector<std::pair<Observed, Condition>> cases{
       {{.silence = 2s}, Live()},
       {{.silence = 3s}, {.stalls = true}},
-      {{.silence = 5s}, {.stalls = true, .late = Late::kSigns}},
+      {{.silence = 5s}, {.stalls = true, .overdue = true}},
       {{.silence = 6s}, {}},
       {{.silence = 3s, .ousted = true}, {}},
   };
   for (const auto& [observed, expected] : cases) {
     const Condition condition = ConditionOf(observed, norm);
     EXPECT_EQ(condition, expected) << Seconds(observed.silence);
-    EXPECT_EQ(ConditionOf(condition, ObservedByJob()).live, expected.live || expected.stalls);
   }
 }
 

@@ -34,7 +34,7 @@ auto StandingOf(const Condition& worker) {
 }
 
 auto LatenessOf(const Condition& worker) {
-  return std::tuple(worker.late, worker.suspect, worker.stalls);
+  return std::tuple(worker.overdue, worker.suspect, worker.stalls);
 }
 
 }  // namespace
@@ -168,7 +168,7 @@ Observed Roster::Observe(const Member& member) const {
           .stall = std::chrono::floor<std::chrono::milliseconds>(
               1s * member.stall_seconds.At(host_->Now())),
           .ousted = member.ousted,
-          .was_overdue = member.late == Late::kSigns && member.silent_ticks > 0,
+          .was_overdue = member.overdue && member.silent_ticks > 0,
           .left_unanswered = member.mute_since.has_value(),
           .refuses_calls = member.doubted && member.doubted->unreachable,
           .disk_unwritable = member.heartbeat.disk_unwritable(),
@@ -183,7 +183,7 @@ Observed Roster::Observe(const Member& member) const {
 
 Observed Roster::ForJobs(const Member& member, Observed observed) const {
   observed.stall = member.long_stalls.At(host_->Now());
-  observed.was_overdue = member.for_jobs.late == Late::kSigns && member.silent_ticks > 0;
+  observed.was_overdue = member.for_jobs.overdue && member.silent_ticks > 0;
   return observed;
 }
 
@@ -204,7 +204,7 @@ void Roster::Review(Member& member, const Observed& observed) {
       LatenessOf(was_for_jobs) != LatenessOf(member.for_jobs))
     ++late_changes_;
   late_.erase(member.id());
-  if (std::max(member.late, member.for_jobs.late) != Late::kNothing) late_.insert(member.id());
+  if (member.late() || member.for_jobs.late()) late_.insert(member.id());
   if (member.drains() && !was.drains()) last_drain_began_ = host_->Now();
   if (was.disk != member.disk) headcount_.reset();
   if (StandingOf(was) != StandingOf(member)) Changed();
@@ -434,7 +434,7 @@ std::vector<pb::Peer> Roster::Holders(const pb::Blob& blob) const {
     for (const WorkerId id : HoldersOf(blob)) {
       const Member* const member = Find(id);
       if (member == nullptr || member->replaced) continue;
-      if (rank == (member->live ? static_cast<int>(member->late != Late::kNothing) : 2))
+      if (rank == (member->live ? static_cast<int>(member->late()) : 2))
         peers.push_back(member->peer());
     }
   }

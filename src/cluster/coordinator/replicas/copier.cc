@@ -221,9 +221,8 @@ const Member* Copier::ChooseDestination(Cargo cargo, std::span<const WorkerId> a
   };
   const auto bid = [&](const Member& worker) -> std::optional<Bid> {
     if (tried.contains(worker.id()) || !HasRoom(worker, cargo, urgency)) return std::nullopt;
-    return Bid{.is_late = worker.late != Late::kNothing || !worker.live ||
-                          has_enough(worker.id()) || is_busy(worker) ||
-                          fleet_.host.Now() < receiving_[worker.id()].slow_until,
+    return Bid{.is_late = worker.late() || !worker.live || has_enough(worker.id()) ||
+                          is_busy(worker) || fleet_.host.Now() < receiving_[worker.id()].slow_until,
                .load = static_cast<int64_t>(receiving_[worker.id()].load),
                .turn = static_cast<uint64_t>(10 * roster.disks().Fullness(worker.id()))};
   };

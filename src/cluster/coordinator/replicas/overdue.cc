@@ -23,7 +23,7 @@ bool HasJustFallenSilent(const Roster& roster, const Member& worker) {
 }
 
 bool IsProbablyGone(const Roster& roster, const Member& worker) {
-  if (worker.late != Late::kSigns) return false;
+  if (!worker.overdue) return false;
   const auto is_going = [&](const Member& one) {
     return one.duty == Duty::kLeaves || HasJustFallenSilent(roster, one);
   };

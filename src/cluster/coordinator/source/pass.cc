@@ -251,7 +251,7 @@ const Member* SourcePass::Choose(const pb::RereadUnit& request, const std::set<W
   std::ranges::rotate(workers, workers.begin() + first);
   return std::ranges::min(workers, {}, [&](const Member* one) {
     const Reader& reader = readers_[one->id()];
-    return std::tuple(reader.last_failed, one->reach, lacks_room(one, bytes), one->late,
+    return std::tuple(reader.last_failed, one->reach, lacks_room(one, bytes), one->late(),
                       reader.under_way, reader.bytes_given);
   });
 }

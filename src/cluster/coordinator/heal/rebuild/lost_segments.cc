@@ -26,7 +26,7 @@ Task<> TakeInto(Fleet fleet, const BlobList& blobs, std::optional<Survey>& surve
 Task<> UntilAllSeemLost(const Fleet& fleet, const SegmentList& suspects) {
   const auto is_given_up = [&](WorkerId holder) {
     return !fleet.roster.IsLive(holder) ||
-           (fleet.roster.Find(holder)->late == Late::kSigns &&
+           (fleet.roster.Find(holder)->overdue &&
             fleet.scheduler.extra().TrySpend(*fleet.roster.Find(holder)));
   };
   const auto seems_lost = [&](const pb::Segment& one) {

@@ -1,4 +1,4 @@
-#include "cluster/coordinator/driver/lateness.h"
+#include "cluster/coordinator/driver/stragglers.h"
 
 #include <gtest/gtest.h>
 
@@ -21,7 +21,7 @@ class LateRuns : public testing::Test {
   // The other workers wait for the source, until a job of one wave finds it late.
   void HoldUpAJob(bool crowded) {
     Crew crew(cluster_.fleet(), JobId(1), {.crowded = crowded});
-    Lateness lateness(cluster_.fleet(), crew, 1h, /*keeps_score=*/true, /*in_waves=*/false);
+    Stragglers stragglers(cluster_.fleet(), crew, 1h, /*keeps_score=*/true, /*in_waves=*/false);
     const Instant now = cluster_.host->Now();
     std::vector<Attempt> pullers(kWorkers - 1);
     std::vector<const Attempt*> under_way;
@@ -30,9 +30,8 @@ class LateRuns : public testing::Test {
       static_cast<AttemptId&>(puller) = OrderOn(WorkerId(under_way.size()), {});
       puller.started = puller.moved = now;
       puller.status.add_stuck_on(kSource);
-      crew[puller.worker].owes_since.fill(now);
     }
-    while (!lateness.Judge(under_way, {}, 0s).contains(kSource)) {
+    while (!stragglers.Find(under_way, {}, 0s).contains(kSource)) {
       cluster_.host->Run(cluster_.host->Sleep(1ms));
     }
   }

@@ -1,0 +1,210 @@
+#include "cluster/coordinator/driver/stragglers.h"
+
+#include <algorithm>
+#include <functional>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "cluster/protocol/timing.h"
+
+namespace eshuf {
+namespace {
+
+// A source is late once one puller in this many waits for it.
+constexpr double kPullersForEachVote = 8;
+
+// Without a source's runs, a job in waves loses little, and a job of one wave a share of its work.
+constexpr Duration kWavePatienceMax = 1s;
+constexpr Duration kPatienceMax = 5s;
+
+// Among more machines, more pairs stall by chance, and for longer.
+constexpr Duration kLinkPatienceForEachMachine = 20ms;
+
+// A move of its runs ends the wait for a source at once, so this is what is remembered of it. One
+// such verdict keeps a slow machine a suspect for about 20 s, and so out of the next jobs.
+constexpr double kScoreForLateRuns = 4;
+
+// This makes no suspect. In a crowd, the next job soon shows whether it was only a hiccup.
+constexpr double kScoreForWarning = 1;
+
+}  // namespace
+
+Stragglers::Stragglers(Fleet fleet, Crew& crew, Duration first_guess, bool keeps_score,
+                       bool in_waves)
+    : fleet_(fleet),
+      crew_(&crew),
+      runs_({.stall_guess = first_guess}),
+      keeps_score_(keeps_score && !in_waves),
+      in_waves_(in_waves),
+      began_(fleet.host.Now()),
+      reviewed_(began_) {}
+
+void Stragglers::NoteDelivered(const Attempt& attempt) {
+  if (attempt.kind == pb::TaskId::PARTITION) {
+    runs_.NoteEnded(attempt);
+  } else if (!attempt.extra) {
+    fleet_.scheduler.extra().Earn(*fleet_.roster.Find(attempt.worker));
+  }
+}
+
+std::set<WorkerId> Stragglers::Find(std::span<const Attempt* const> under_way,
+                                    std::set<WorkerId> slow, Duration time_left) {
+  const Instant now = fleet_.host.Now();
+  const auto first_order = std::ranges::find(under_way, pb::TaskId::ORDER, &Attempt::kind);
+  const std::span orders(first_order, under_way.end());
+  AddSlowReaders({under_way.begin(), first_order}, slow);
+  std::set<WorkerId> awaited = AwaitedSources(orders);
+  const auto must_wait = [this](WorkerId worker) { return !MayDoWithout(worker); };
+  std::erase_if(slow, must_wait);
+  std::erase_if(awaited, must_wait);
+  AddToScores(slow, awaited, orders.size());
+  slow.merge(awaited);
+  for (const WorkerId worker : slow) found_[worker] = now;
+
+  // A worker that has lost its work to others is not slow any more, and would be again with the
+  // next.
+  std::set<WorkerId> late;
+  for (const auto [worker, when] : found_) {
+    if (now - when < kRestAfterFailure || fleet_.roster.Find(worker)->stuck()) late.insert(worker);
+  }
+  for (const WorkerId worker : fleet_.roster.late()) {
+    const bool is_suspect = fleet_.ViewOf(*fleet_.roster.Find(worker)).suspect;
+    if (is_suspect || (crew_->IsSilent(worker) && MayDoWithout(worker))) late.insert(worker);
+  }
+  AddNeighbours(late);
+  FindBrokenLinks(orders, time_left);
+  late.insert(crew_->cut_off().begin(), crew_->cut_off().end());
+  reviewed_ = now;
+  return late;
+}
+
+// Doing without a machine costs its share of the work so far, so that is worth waiting. Each worker
+// that has been found late adds as much again, or the work that one verdict moves could cause the
+// next.
+Duration Stragglers::Patience() const {
+  const Duration share = (fleet_.host.Now() - began_) / std::max(fleet_.roster.Machines(), 1U);
+  return std::min<Duration>(share * (1 + found_.size()),
+                            in_waves_ ? kWavePatienceMax : kPatienceMax) +
+         crew_->slack();
+}
+
+// In waves a task waits to start while its worker has runs that are not sent yet.
+void Stragglers::AddSlowReaders(std::span<const Attempt* const> partitions,
+                                std::set<WorkerId>& slow) {
+  const Instant now = fleet_.host.Now();
+  const auto wait_share = [this](WorkerId worker) {
+    return in_waves_ && (*crew_)[worker].unsent_bytes > 0 ? 0 : crew_->WaitShare();
+  };
+  runs_.Follow(partitions, {.now = now,
+                            .slack = Seconds(Patience()),
+                            .wait_share = wait_share,
+                            .crowded = crew_->crowded()});
+  slow.insert(runs_.stalled().begin(), runs_.stalled().end());
+  for (const Attempt* task : partitions) {
+    if (crew_->Hangs(task->worker)) slow.insert(task->worker);
+  }
+}
+
+// One late pull does not say which end is at fault. So a puller's vote is split among the machines
+// that it waits for, and grows while it gets nothing else. A puller that is at fault itself loses
+// its cells.
+std::set<WorkerId> Stragglers::AwaitedSources(std::span<const Attempt* const> orders) {
+  const Instant now = fleet_.host.Now();
+  std::map<WorkerId, double> votes;
+  double pullers = 0;
+  for (const Attempt* attempt : orders) {
+    if (!attempt->started) continue;
+    ++pullers;
+    std::set<std::string_view> machines;
+    for (const WorkerId source : IdsIn<WorkerId>(attempt->status.stuck_on())) {
+      if (const Member* member = fleet_.roster.Find(source)) machines.insert(member->machine());
+    }
+    for (const WorkerId source : IdsIn<WorkerId>(attempt->status.stuck_on())) {
+      if (fleet_.roster.Find(source) == nullptr) continue;
+      votes[source] += (1 + Seconds(now - attempt->moved)) / static_cast<double>(machines.size());
+    }
+  }
+  const double quorum = std::max(2.0, pullers / kPullersForEachVote);
+  std::erase_if(votes, [&](const auto& source) { return source.second < quorum; });
+  std::erase_if(awaited_since_, [&](const auto& source) { return !votes.contains(source.first); });
+  std::set<WorkerId> awaited;
+  for (const auto& [source, count] : votes) {
+    const Instant since = awaited_since_.try_emplace(source, now).first->second;
+    if (now - since >= Patience() && !crew_->IsSilent(source)) awaited.insert(source);
+  }
+  return awaited;
+}
+
+// Once a third of a machine's workers in the job are late, the rest would follow one by one, and
+// each would hold up the job anew.
+void Stragglers::AddNeighbours(std::set<WorkerId>& late) const {
+  if (late.size() < 2) return;
+  std::map<std::string_view, std::vector<WorkerId>> workers_on;
+  for (const WorkerId worker : late) workers_on[fleet_.roster.Find(worker)->machine()];
+  for (const auto& [id, member] : fleet_.roster.members()) {
+    const auto machine = workers_on.find(member.machine());
+    if (member.live && machine != workers_on.end()) machine->second.push_back(id);
+  }
+  for (const auto& [machine, workers] : workers_on) {
+    const auto taking_part =
+        std::ranges::count_if(workers, std::bind_front(&Crew::TookPart, crew_));
+    const auto count =
+        std::ranges::count_if(workers, [&](WorkerId one) { return late.contains(one); });
+    if (count >= 2 && 3 * count >= taking_part) late.insert(workers.begin(), workers.end());
+  }
+}
+
+// A verdict on a worker that has had no part in the job undoes nothing, and is free.
+bool Stragglers::MayDoWithout(WorkerId worker) const {
+  return crew_->IsLate(worker) || !crew_->TookPart(worker) ||
+         fleet_.scheduler.extra().TrySpend(*fleet_.roster.Find(worker));
+}
+
+// Every coordinator sees silence for itself, and sees it end. The few pullers of a small job are
+// poor witnesses against a source.
+void Stragglers::AddToScores(const std::set<WorkerId>& slow, const std::set<WorkerId>& awaited,
+                             size_t pullers) {
+  if (!keeps_score_) return;
+  const Duration waited = std::min(fleet_.host.Now() - reviewed_, kStatusWait);
+  for (const WorkerId worker : slow) {
+    if (crew_->IsSilent(worker)) continue;
+    fleet_.roster.AddToScore(worker, Seconds(waited) / Seconds(kLateMargin + crew_->slack()));
+  }
+  const double weight = std::min(
+      1.0, kPullersForEachVote * static_cast<double>(pullers) / (crew_->Eligible().size() + 1) / 2);
+  for (const WorkerId worker : awaited) {
+    if (crew_->IsLate(worker)) continue;
+    const bool is_warning =
+        crew_->crowded() && fleet_.roster.ScoreOf(worker) < kScoreForWarning / 2;
+    fleet_.roster.AddToScore(worker, weight * (is_warning ? kScoreForWarning : kScoreForLateRuns));
+  }
+}
+
+// That needs no budget, since there is nothing to wait for. But the other pairs go on meanwhile, so
+// there is time to be sure. A worker that has just been silent may not have been asked since.
+void Stragglers::FindBrokenLinks(std::span<const Attempt* const> orders, Duration time_left) {
+  const Duration patience =
+      std::min<Duration>((time_left / 4) + (kLinkPatienceForEachMachine * fleet_.roster.Machines()),
+                         2 * kPullPatience);
+  for (const Attempt* attempt : orders) {
+    for (const WorkerId source : IdsIn<WorkerId>(attempt->status.cut_off_from())) {
+      const Member* const member = fleet_.roster.Find(source);
+      if (member != nullptr && member->live && attempt->heard - member->steady_since > kDeadAfter) {
+        broken_links_.Note(attempt->worker, source, attempt->heard, patience);
+      }
+    }
+  }
+  for (const WorkerId worker : fleet_.roster.late()) {
+    if (crew_->IsSilent(worker)) broken_links_.Forget(worker);
+  }
+  const std::set<WorkerId>& cut_off = broken_links_.ToAvoid(fleet_.host.Now());
+  for (const WorkerId worker : cut_off) {
+    if (crew_->cut_off().contains(worker)) continue;
+    fleet_.host.Log("links_broken", "{} and other workers cannot reach one another",
+                    fleet_.roster.Find(worker)->name());
+  }
+  crew_->set_cut_off(cut_off);
+}
+
+}  // namespace eshuf
