@@ -1,5 +1,6 @@
 #include "sim/beds.h"
 
+#include <cmath>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <utility>
@@ -129,6 +130,24 @@ Records IncompressibleRecords(uint64_t bytes, uint64_t record_bytes) {
   Dice dice(bytes);
   for (char& byte : records.bytes) {
     if (byte != '\n') byte = static_cast<char>(dice.Between('\n' + 1, UINT8_MAX));
+  }
+  return records;
+}
+
+Records UnevenRecords(uint64_t bytes, uint64_t record_bytes_max) {
+  constexpr double kBytesMin = 54.5;
+  constexpr double kShape = 1.2;
+  Records records({.records = 0});
+  for (Dice dice(bytes); records.bytes.size() < bytes;) {
+    const double fraction = static_cast<double>((dice.Next() >> 11) + 1) * 0x1p-53;
+    const uint64_t size = std::min<uint64_t>(
+        std::llround(kBytesMin * std::pow(fraction, -1 / kShape)), record_bytes_max);
+    for (uint64_t done = 1; done < size; ++done) {
+      records.bytes += static_cast<char>(dice.Between('\n' + 1, UINT8_MAX));
+    }
+    records.bytes += '\n';
+    records.sizes.push_back(size);
+    records.offsets.push_back(records.bytes.size());
   }
   return records;
 }

@@ -25,7 +25,10 @@ Bed BedNamed(std::string_view name);
 
 Records IncompressibleRecords(uint64_t bytes, uint64_t record_bytes = 1000);
 
-// Of such records.
+// Their sizes follow Pareto's law, as with `--sizes heavy` of the benchmarks.
+Records UnevenRecords(uint64_t bytes, uint64_t record_bytes_max);
+
+// Of incompressible records.
 Task<> AddDataset(ApiClient& api, std::string name, uint64_t bytes, uint64_t blocks,
                   uint64_t record_bytes = 1000);
 

@@ -44,6 +44,7 @@ struct Options {
   double seconds = 30;
   double scale = 0;
   double memory_mb = 0;
+  uint64_t uneven_up_to = 0;
   double ample = 4;
   uint32_t copies = 3;
   double limit = 8;
@@ -75,7 +76,9 @@ struct Case {
 
 // All cases share it.
 struct Data {
-  explicit Data(uint64_t bytes) : records(IncompressibleRecords(bytes)) {}
+  explicit Data(const Options& options)
+      : records(options.uneven_up_to > 0 ? UnevenRecords(options.Bytes(), options.uneven_up_to)
+                                         : IncompressibleRecords(options.Bytes())) {}
 
   Records records;
   ExpectedEpoch epoch{{&records, 1},
@@ -173,7 +176,10 @@ class Trial {
     player_.Uncap();
     co_await cluster_.client.Sleep(2s);
     const Records& records = data_->records;
-    const DatasetPlan plan{.records = records.size(), .blocks = options_->Blocks()};
+    // Uneven records are cut by the workers' size of a block alone.
+    const DatasetPlan plan{
+        .records = records.size(),
+        .blocks = options_->uneven_up_to > 0 ? options_->workers : options_->Blocks()};
     const std::unique_ptr<BatchSource> source = MakeSource(records, plan, 0);
     AddOptions options{.dataset = "data"};
     co_await AddFromSource(api_, std::move(options), *source);
@@ -283,6 +289,9 @@ int Main(int argc, char** argv) {
   app.add_option("--memory-mb", options.memory_mb, "Of each worker")
       ->default_str("by scale")
       ->check(CLI::Range(24.0, 16'000.0));
+  app.add_option("--uneven-up-to", options.uneven_up_to,
+                 "Very uneven records, of up to so many bytes")
+      ->check(CLI::Range(100, 100'000'000));
   app.add_option("--ample", options.ample, "Usual disks and cores keep up with so many links")
       ->check(CLI::Range(2.0, 1000.0));
   app.add_option("--copies", options.copies, "Of a stored block")->check(CLI::Range(1, 3));
@@ -297,7 +306,7 @@ int Main(int argc, char** argv) {
              FormatSize(options.MemoryBytes()), FormatSize(options.LinkBytesPerSecond()),
              FormatSize(options.Bytes()), options.Blocks());
   Trial::PrintHeading();
-  const Data data(options.Bytes());
+  const Data data(options);
   bool all_right = true;
   for (const std::string& fleet : options.fleets) {
     const std::vector<std::string> datasets =
