@@ -16,9 +16,9 @@ constexpr uint64_t kPullBytesWanted = 128 * kKiB;
 constexpr uint64_t kWavesWanted = 16;
 constexpr uint64_t kWavesMin = 3;
 
-// Beside those that are being made: one is pulled, one is ready, and the rest cover the time that
-// news takes, and workers that are behind for a moment.
-constexpr uint64_t kMadeWavesWanted = 4;
+// Beside those that are being made: one is pulled, one is ready, and one is for the receivers that
+// are behind.
+constexpr uint64_t kMadeWavesWanted = 3;
 constexpr uint64_t kOpenWavesMax = 32;
 
 // The disks have nothing to write until the first parts are full, and a reader merges all parts.
@@ -91,12 +91,24 @@ bool SizeRuns(const pb::ExchangeJob& job, const BlockSizes& blocks, WavePlan& pl
   const uint64_t slot_bytes = DivideUp(job.bytes(), job.slots());
   const uint64_t slots_each = DivideUp(job.slots(), readers);
   const uint64_t slots_kept = RunBytesInWaves(sizing.memory, plan.waves) / 8 * 7 / slot_bytes;
-  const uint64_t open_wanted = sizing.partition_tasks_at_once + kMadeWavesWanted;
-  uint64_t stripe =
-      std::min((sizing.partition_bytes_max - fixed) / blocks.partition_bytes_mean,
+  const auto open_wanted = [&] { return sizing.partition_tasks_at_once + kMadeWavesWanted; };
+  const auto stripe_max = [&] {
+    return std::min((sizing.partition_bytes_max - fixed) / blocks.partition_bytes_mean,
+                    slots_kept / open_wanted());
+  };
+  // In a wide job each pull costs more than its bytes, so runs are fewer at once, and larger.
+  const uint64_t for_pulls =
+      std::min(workers * kPullBytesWanted / slot_bytes, slots_each / kWavesWanted);
+  while (own_pool && stripe_max() < for_pulls &&
+         sizing.partition_tasks_at_once > DivideUp(sizing.cores, 2)) {
+    sizing.partition_bytes_max = std::max(sizing.partition_bytes_max,
+                                          (scan_bytes / --sizing.partition_tasks_at_once) - kKiB);
+  }
+  uint64_t stripe = std::max<uint64_t>(
+      std::min(stripe_max(),
                std::max(slots_each / kWavesWanted,
-                        std::min(workers * kPullBytesWanted / slot_bytes, slots_each / kWavesMin)));
-  stripe = std::max<uint64_t>(std::min(stripe, slots_kept / open_wanted), 1);
+                        std::min(workers * kPullBytesWanted / slot_bytes, slots_each / kWavesMin))),
+      1);
   // If that makes pulls far too small, runs go to scratch files instead, which are gone before the
   // kernel would write them out. A sample makes no more pulls than all of its input would.
   const bool is_large = job.bytes() / workers > sizing.memory.total_bytes;
@@ -104,9 +116,9 @@ bool SizeRuns(const pb::ExchangeJob& job, const BlockSizes& blocks, WavePlan& pl
   if (stripe * counted_bytes / workers < kPullBytesMinFromMemory) {
     stripe = DivideUp(workers * kPullBytesMin, counted_bytes);
   }
-  sizing.waves_fit_memory = slots_kept >= stripe * open_wanted;
+  sizing.waves_fit_memory = slots_kept >= stripe * open_wanted();
   sizing.waves_open =
-      std::clamp(slots_kept / stripe, std::min(open_wanted, kOpenWavesMax), kOpenWavesMax);
+      std::clamp(slots_kept / stripe, std::min(open_wanted(), kOpenWavesMax), kOpenWavesMax);
   // Blocks differ a little, and a stripe that was cut in two would make a very small run.
   sizing.partition_bytes_max = std::min(sizing.partition_bytes_max / 4 * 5, scan_bytes);
   plan.waves.set_count(DivideUp(slots_each, stripe));

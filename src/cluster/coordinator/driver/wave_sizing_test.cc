@@ -83,7 +83,9 @@ void Check(const Bed& bed) {
 TEST(WaveSizing, JobsGoInWavesWhereverTheirPullsStayWorthWhile) {
   for (const Bed& bed : {
            Bed{"120 TB on 800", 800, 16 * kGB, 8, 150 * kGB, 500'000},
-           Bed{"120 TB on 4,000", 4000, 16 * kGB, 8, 30 * kGB, 64'000},
+           Bed{"120 TB on 4,000", 4000, 16 * kGB, 8, 30 * kGB, 100'000},
+           Bed{"500 of one core", 500, 850 * kMB, 1, 1200 * kMB, 100'000},
+           Bed{"200 of one core", 200, 256 * kMB, 1, 2 * kGB, 75'000},
            Bed{"eight times the memory", 60, 256 * kMB, 2, 2 * kGB, 64'000},
            Bed{"the smallest workers", 8, 32 * kMB, 1, 20 * kMB, 64'000},
            Bed{"a thousand times their memory", 8, 32 * kMB, 1, 32 * kGB, 64'000},
