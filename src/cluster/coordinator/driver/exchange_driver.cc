@@ -94,7 +94,7 @@ Task<> ExchangeDriver::UntilIncomplete() {
 
 void ExchangeDriver::DropHolder(CellRange range, WorkerId holder) {
   crew_.NoteFailure(holder, "it does not give a segment that it has made");
-  segments_.Drop(range);
+  segments_.DropHolder(range, holder);
 }
 
 void ExchangeDriver::TakeNews() {

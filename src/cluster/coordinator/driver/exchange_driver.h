@@ -35,6 +35,11 @@ class ExchangeDriver {
 
   [[nodiscard]] Duration slack() const { return crew_.slack(); }
 
+  // For a copy that has been made of a segment. A segment with a holder left is not made again.
+  void AddHolder(const pb::Segment& segment, WorkerId holder) {
+    segments_.AddHolder(segment, holder);
+  }
+
   // For a holder that turns out not to give its segment.
   void DropHolder(CellRange range, WorkerId holder);
 

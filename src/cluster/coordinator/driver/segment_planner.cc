@@ -6,6 +6,7 @@
 #include "cluster/protocol/task_memory.h"
 #include "cluster/protocol/timing.h"
 #include "cluster/protocol/waves.h"
+#include "cluster/store/remote_blobs.h"
 
 namespace eshuf {
 namespace {
@@ -49,6 +50,7 @@ SegmentPlanner::SegmentPlanner(Fleet fleet, Crew& crew, Attempts& attempts, cons
     for (const pb::Segment& segment : found.segments()) {
       const std::optional<CellRange> range = places_.PlacesOf(CellsOf(segment));
       if (range && covered.Add(*range)) Accept(*range, segment, worker->id());
+      AddHolder(segment, worker->id());
     }
   }
   for (const auto& [worker, found] : surveys) {
@@ -64,13 +66,15 @@ SegmentPlanner::SegmentPlanner(Fleet fleet, Crew& crew, Attempts& attempts, cons
   }
 }
 
-bool SegmentPlanner::Holds(WorkerId worker) const {
-  return crew_->Reachable(worker) && crew_->LateWith(worker) != Late::kSigns;
+bool SegmentPlanner::IsHeld(const Made& made) const {
+  return std::ranges::any_of(made.holders, [this](WorkerId worker) {
+    return crew_->Reachable(worker) && crew_->LateWith(worker) != Late::kSigns;
+  });
 }
 
 bool SegmentPlanner::IsMade(CellRange range) const {
   for (auto made = FirstFrom(made_, range.begin); range.begin < range.end; ++made) {
-    if (made == made_.end() || made->first.begin > range.begin || !Holds(made->second.holder)) {
+    if (made == made_.end() || made->first.begin > range.begin || !IsHeld(made->second)) {
       return false;
     }
     range.begin = made->first.end;
@@ -102,14 +106,25 @@ void SegmentPlanner::Accept(CellRange range, pb::Segment segment, WorkerId holde
     Forget((old++)->first);
   }
   segment.mutable_blob()->clear_holders();
+  made_[range] = {
+      .holders = {holder}, .mark = MarkOf(segment.blob()), .segment = segment.SerializeAsString()};
   segment.mutable_blob()->add_holders(holder);
-  made_[range] = {.holder = holder, .segment = segment.SerializeAsString()};
   cells_made_ += range.size();
   if (goal_.on_made) goal_.on_made(segment);
 }
 
-void SegmentPlanner::Drop(CellRange cells) {
-  if (const std::optional<CellRange> range = places_.PlacesOf(cells)) Forget(*range);
+void SegmentPlanner::AddHolder(const pb::Segment& segment, WorkerId holder) {
+  const auto made = made_.find(places_.PlacesOf(CellsOf(segment)).value_or(CellRange()));
+  if (made == made_.end() || made->second.mark != MarkOf(segment.blob())) return;
+  std::vector<WorkerId>& holders = made->second.holders;
+  if (std::ranges::count(holders, holder) == 0) holders.push_back(holder);
+}
+
+void SegmentPlanner::DropHolder(CellRange cells, WorkerId holder) {
+  const auto made = made_.find(places_.PlacesOf(cells).value_or(CellRange()));
+  if (made == made_.end()) return;
+  std::erase(made->second.holders, holder);
+  if (made->second.holders.empty()) Forget(made->first);
 }
 
 void SegmentPlanner::Forget(CellRange range) {
@@ -143,7 +158,7 @@ void SegmentPlanner::Review() {
       if (!IsOnTime(*attempt)) in_doubt_.insert(attempt->cells());
     }
     for (const auto& [range, made] : made_) {
-      if (!Holds(made.holder)) Doubt(range);
+      if (!IsHeld(made)) Doubt(range);
     }
   }
   PlanSecondAttempts();
@@ -394,8 +409,10 @@ double SegmentPlanner::fraction() const {
 std::vector<pb::Segment> SegmentPlanner::segments() const {
   std::vector<pb::Segment> segments;
   segments.reserve(made_.size());
-  for (const auto& [range, made] : made_)
+  for (const auto& [range, made] : made_) {
     CHECK(segments.emplace_back().ParseFromString(made.segment));
+    for (const WorkerId holder : made.holders) segments.back().mutable_blob()->add_holders(holder);
+  }
   std::ranges::sort(segments, {}, &pb::Segment::begin);
   return segments;
 }

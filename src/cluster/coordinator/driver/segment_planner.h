@@ -54,8 +54,11 @@ class SegmentPlanner {
   // Takes back all tasks that are under way, to be given out again.
   void RecallAll();
 
-  // For the cells of a segment that its holder does not give.
-  void Drop(CellRange cells);
+  // Notes a copy of a segment. A segment is made again only once all its holders are gone.
+  void AddHolder(const pb::Segment& segment, WorkerId holder);
+
+  // For the cells of a segment that this holder does not give.
+  void DropHolder(CellRange cells, WorkerId holder);
 
   [[nodiscard]] bool complete() const { return cells_made_ == cells_wanted_ && in_doubt_.empty(); }
   [[nodiscard]] bool waiting() const { return !waiting_.empty(); }  // For a seat.
@@ -73,11 +76,12 @@ class SegmentPlanner {
  private:
   // A full job makes 70,000, so each is kept small.
   struct Made {
-    WorkerId holder;
-    std::string segment;  // Serialized.
+    std::vector<WorkerId> holders;
+    uint64_t mark = 0;    // Of its blob.
+    std::string segment;  // Serialized, without holders.
   };
 
-  [[nodiscard]] bool Holds(WorkerId worker) const;
+  [[nodiscard]] bool IsHeld(const Made& made) const;
   [[nodiscard]] bool IsOnTime(const Attempt& attempt) const;
   [[nodiscard]] bool IsInDoubt(CellRange range) const;
   [[nodiscard]] std::set<AttemptId> Overtaken() const;
