@@ -24,14 +24,21 @@ class Machines:
 
     def gather(self, value: object = None) -> list[Any]:
         """Waits until every machine has called it, and returns all their values in order."""
+        values = self.collect(value)
         if not self.first:
-            self._send([self.index, value])
             return list(json.loads(self._links[0].readline()))
-        others = sorted(json.loads(link.readline()) for link in self._links)
-        values = [value, *(theirs for _, theirs in others)]
         self._send(values)
         return values
 
+    def collect(self, value: object) -> list[Any]:
+        """Returns all machines' values on the first one, and none on the others."""
+        if not self.first:
+            self._send([self.index, value])
+            return []
+        others = sorted(json.loads(link.readline()) for link in self._links)
+        return [value, *(theirs for _, theirs in others)]
+
     def _send(self, message: object) -> None:
+        line = json.dumps(message)
         for link in self._links:
-            print(json.dumps(message), file=link, flush=True)
+            print(line, file=link, flush=True)

@@ -13,6 +13,8 @@ Every shard is read back and compared with its manifest, and all builds must giv
 for a seed. Bytes sent, read and written are the kernels' counts up to the commit, for each byte of
 records. The roofline is the longer of the times that links and disks need at their caps.
 
+With caps, each job is followed by a table of where its time went. --samples keeps what that is from.
+
 For tuning, --ways without a value skips the spares and the reading, and compares only manifests.
 """
 
@@ -20,6 +22,7 @@ import argparse
 import json
 import secrets
 import shutil
+import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterator
@@ -33,7 +36,7 @@ from typing import Any
 
 from bench.common import report, workload
 from bench.common.machines import Machines
-from bench.epoch import bed_machine
+from bench.epoch import bed_machine, timeline
 from bench.epoch.bed_machine import METADATA_HOSTS
 from bench.epoch.bed_reading import WAYS, Share
 from bench.epoch.cluster import Cluster
@@ -220,6 +223,14 @@ class Bed:
         link_seconds = sent / (self.args.link_mbit * 1e6 / 8)
         return {"roofline_seconds": max(link_seconds, share / (self.args.disk_mib * 2**20))}
 
+    def show_timeline(self, title: str, samples: list[report.Figures]) -> None:
+        args, machines = self.args, self.machines.collect(samples)[METADATA_HOSTS:]
+        if machines and args.samples:
+            (args.samples / f"{title}.json").write_text(json.dumps(machines))
+        if machines and args.link_mbit:
+            caps = timeline.Caps(link=args.link_mbit * 1e6 / 8, disk=args.disk_mib * 2**20)
+            print(title, timeline.table(machines, caps), sep="\n", file=sys.stderr, flush=True)
+
     def epoch(self, name: str, cluster: Cluster, seed: str) -> report.Figures:
         first, stored_before = self.machines.first, self.stored_bytes(name)
         one_copy = self.args.cache_of or self.args.copies == 1
@@ -227,7 +238,11 @@ class Bed:
         teams = [new_team(cluster, "small") for _ in range(first * self.args.beside)]
         if self.args.cache_bytes:
             bed_machine.drop_page_cache()
-        (job, small), used = self.timed(lambda: first and self.submit_beside(teams, cluster, seed))
+        self.machines.gather()
+        with timeline.sampling(partial(bed_machine.counters, self.args)) as samples:
+            work = partial(self.submit_beside, teams, cluster, seed) if first else bool
+            (job, small), used = self.timed(work)
+        self.show_timeline(f"{name}-{seed}", samples)
         figures = self.for_each_byte(used, self.args.at_once)
         if small:
             figures["slowest_small_seconds"] = max(seconds for _, seconds in small)
@@ -272,6 +287,7 @@ def parse_arguments(parser: argparse.ArgumentParser, **defaults: object) -> argp
     parser.add_argument("--bed", choices=BEDS, default="tenth", help="sets the next defaults")
     parser.add_argument("--link-mbit", type=float, help="the cap of each link, for the roofline")
     parser.add_argument("--disk-mib", type=float, help="the cap of each disk, each way")
+    parser.add_argument("--samples", type=Path, help="a folder for all machines' counters")
     parser.add_argument("--racks", type=int, help="among which the machines are dealt out")
     parser.add_argument("--copies", type=int, default=2, help="as for `eshuf node`")
     parser.add_argument("--bytes", type=float, help="of data on each machine")

@@ -40,10 +40,14 @@ def disk_counters(folder: Path) -> Figures:
 
 
 def counters(args: argparse.Namespace) -> Figures:
-    """Of the whole machine: bytes on the link and on the disk of --dir, and busy CPU-seconds."""
-    user, nice, system, _, _, irq, soft_irq = map(int, Path("/proc/stat").read_text().split()[1:8])
+    """Of the whole machine: bytes on the link and on the disk of --dir, and CPU-seconds."""
+    ticks = map(int, Path("/proc/stat").read_text().split()[1:9])
+    user, nice, system, _, _, irq, soft_irq, stolen = ticks
+    link = Path(f"/sys/class/net/{args.interface}/statistics")
     return {
-        "sent": int(Path(f"/sys/class/net/{args.interface}/statistics/tx_bytes").read_text()),
+        "sent": int((link / "tx_bytes").read_text()),
+        "received": int((link / "rx_bytes").read_text()),
+        "stolen": stolen / os.sysconf("SC_CLK_TCK"),
         **disk_counters(args.dir),
         "cpu": (user + nice + system + irq + soft_irq) / os.sysconf("SC_CLK_TCK"),
     }
