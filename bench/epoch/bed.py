@@ -13,7 +13,7 @@ Every shard is read back and compared with its manifest, and all builds must giv
 for a seed. Bytes sent, read and written are the kernels' counts up to the commit, for each byte of
 records. The roofline is the longer of the times that links and disks need at their caps.
 
-With caps, each job is followed by a table of where its time went. --samples keeps what that is from.
+With caps, each job is followed by a table of where its time went. --samples keeps the counters.
 
 For tuning, --ways without a value skips the spares and the reading, and compares only manifests.
 """
