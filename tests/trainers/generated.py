@@ -5,6 +5,7 @@ import json
 import queue
 import random
 import threading
+from functools import partial
 
 from training import COUNT, EPOCHS, accelerate, devices, lightning, numbers, of_all_ranks, torch
 
@@ -65,27 +66,29 @@ def look_at(loader, bookmark=None, number=None):
     return kept
 
 
-def saver_of(framework, bookmark, path):
-    """Functions that save and load."""
+def saver_of(framework, bookmark):
+    """Functions that save to a path, and load from one."""
     if framework == "accelerate":
         accelerator = accelerate.Accelerator(cpu=True)
         accelerator.register_for_checkpointing(bookmark)
-        return lambda: accelerator.save_state(path), lambda: accelerator.load_state(path)
+        return accelerator.save_state, accelerator.load_state
     state = {"data": bookmark}
     if framework == "fabric":
         (fabric := lightning.Fabric(**devices())).launch()
-        return lambda: fabric.save(path, state), lambda: fabric.load(path, state)
+        return partial(fabric.save, state=state), partial(fabric.load, state=state)
     if framework == "distributed checkpoint":
         from torch.distributed import checkpoint
 
-        place = {"checkpoint_id": path}
-        return lambda: checkpoint.save(state, **place), lambda: checkpoint.load(state, **place)
+        return (
+            lambda path: checkpoint.save(state, checkpoint_id=path),
+            lambda path: checkpoint.load(state, checkpoint_id=path),
+        )
 
-    def save():
+    def save(path):
         if not torch.distributed.is_initialized() or torch.distributed.get_rank() == 1:
             path.write_text(json.dumps(bookmark.state_dict()))
 
-    return save, lambda: bookmark.load_state_dict(json.loads(path.read_text()))
+    return save, lambda path: bookmark.load_state_dict(json.loads(path.read_text()))
 
 
 class StoppedError(Exception):
@@ -95,8 +98,9 @@ class StoppedError(Exception):
 class Stage:
     """One process of a run. `seen` has the number of the pass and each record that it trains on."""
 
-    def __init__(self, epochs, path, framework, loader, passes, stop, size, looks):
-        self.epochs, self.path, self.framework, self.kind = epochs, path, framework, loader
+    def __init__(self, epochs, paths, framework, loader, passes, stop, size, looks):
+        self.epochs, self.framework, self.kind = epochs, framework, loader
+        self.source, self.path = paths  # They differ, since a rank may save before another loads.
         self.passes, self.stop, self.size, self.looks = passes, stop, size, looks
         self.seen, self.save = [], None
 
@@ -109,7 +113,7 @@ class Stage:
             self.stop[0],
             MOMENTS.index(self.stop[1]),
         ):
-            self.save()
+            self.save(self.path)
             raise StoppedError
 
     def train(self, number, batch):
@@ -121,19 +125,17 @@ class Stage:
         self.reach(number, "last batch" if done == COUNT else MOMENTS[min(given, 2)])
 
     def run(self, earlier):
-        resumes = self.path.exists()
-        of_all_ranks([])
         try:
             loop = self.fit if self.framework == "lightning" else self.loop
-            loop(resumes, [sum(n == number for n, _ in earlier) for number in range(EPOCHS)])
+            loop([sum(n == number for n, _ in earlier) for number in range(EPOCHS)])
         except StoppedError:
             of_all_ranks([])
         return self.seen
 
-    def loop(self, resumes, before):
-        self.save, load = saver_of(self.framework, bookmark := Bookmark(), self.path)
-        if resumes:
-            load()
+    def loop(self, before):
+        self.save, load = saver_of(self.framework, bookmark := Bookmark())
+        if self.source:
+            load(self.source)
         for number in range(bookmark.epoch, EPOCHS):
             loader = self.loader(number)
             _kept = self.looks and look_at(loader, bookmark, number)
@@ -148,7 +150,7 @@ class Stage:
                 self.after_batch(number, before[number])
             self.reach(number, "after the loop")
 
-    def fit(self, resumes, before):
+    def fit(self, before):
         stage = self
 
         class Model(lightning.LightningModule):
@@ -184,8 +186,8 @@ class Stage:
             max_epochs=EPOCHS,
             reload_dataloaders_every_n_epochs=1,
         )
-        self.save = lambda: trainer.save_checkpoint(self.path)
-        trainer.fit(Model(), ckpt_path=self.path if resumes else None)
+        self.save = trainer.save_checkpoint
+        trainer.fit(Model(), ckpt_path=self.source)
 
 
 def run_stage(epochs, to, count, index):
@@ -193,7 +195,10 @@ def run_stage(epochs, to, count, index):
     for number, case in enumerate(cases()):
         log = to / f"{number}.json"
         earlier = json.loads(log.read_text()) if log.exists() else []
-        stage = Stage(epochs, to / f"{number}.saved", **case, **stages_of(case, count)[index])
+        saved = [None, *(to / f"{number}-{each}.saved" for each in range(index + 1))]
+        source = next(each for each in saved[-2::-1] if not each or each.exists())
+        of_all_ranks([])  # All have read the log.
+        stage = Stage(epochs, (source, saved[-1]), **case, **stages_of(case, count)[index])
         seen = stage.run(earlier)
         if not torch.distributed.is_initialized() or torch.distributed.get_rank() == 0:
             log.write_text(json.dumps(earlier + seen))

@@ -150,7 +150,7 @@ def in_racing_threads(join, rank, folders):
     join()
     with ThreadPoolExecutor(2) as pool:
         first = pool.submit(read, dataset_of(folders[rank]), "Batches")
-        while not agreement._current().lists:
+        while not agreement._current().ledgers:
             time.sleep(0.01)
         dist.barrier()
         second = pool.submit(read, dataset_of(folders[1 - rank]), "Batches")
@@ -162,6 +162,12 @@ def parts_of(join, rank, loops):
     join()
     own = ((EpochLoader(dataset_of(folder)), count) for folder, count in loops[rank])
     return in_turn(lambda: [len([*itertools.islice(*each)]) for each in own])
+
+
+def resumed_in_turn(join, rank, loops):
+    """Each is a folder, with the position to begin at."""
+    join()
+    return in_turn(lambda: [len(read(dataset_of(each), consumed=at)) for each, at in loops[rank]])
 
 
 def own_host(join, rank, hosts, reader):

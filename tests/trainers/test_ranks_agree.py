@@ -12,7 +12,6 @@ from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
-from open_bugs import open_bug, the_bug
 
 from eshuf import Batches, Client, open_folder
 from harness import PATIENCE_S, new_name, write_records
@@ -169,12 +168,23 @@ def test_ranks_compare_the_passes_that_they_take_from_prefetching_threads(store,
     assert "would lose and repeat records" in program(folders=[both[:1], both[1:]])[1]
 
 
-@open_bug("until they end, these are the calls of ranks whose threads read both in other turns")
 def test_threads_without_a_bookmark_that_each_read_another_opened_epoch_are_refused(store, kinds):
     own = [[kinds["first"]], [kinds["validation"]]]
     _, second = run(store, "in_threads_with_all_opened", folders=own, takes=False)
-    with the_bug():
-        assert "would lose and repeat records" in second
+    assert "would lose and repeat records" in second
+
+
+def test_threads_may_read_two_datasets_of_one_length_in_different_turns(store, kinds):
+    read = run(store, "in_racing_threads", folders=[kinds["first"], kinds["next"]])
+    assert together(read) == sorted(ALL * 2)
+
+
+@pytest.mark.parametrize("rank", [0, 1])
+def test_a_rank_may_resume_at_an_epochs_end_and_another_at_the_next_ones_start(store, kinds, rank):
+    common = [(kinds["next"], 0), (kinds["first"], 50)]
+    loops = [[(kinds["first"], 100)] * (rank == each) + common for each in range(2)]
+    read = run(store, "resumed_in_turn", loops=loops)
+    assert (read[rank], read[1 - rank]) == ([0, 50, 25], [50, 25])
 
 
 def test_a_thread_may_be_ahead_of_another_that_has_not_opened_its_dataset(store, kinds):

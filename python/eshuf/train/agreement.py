@@ -1,6 +1,6 @@
 """Has the ranks that divide a dataset compare their loops. See docs/internals/trainers.md.
 
-The process group's store keeps what the first rank said, so no rank waits for another.
+The process group's store keeps what the first rank said, so no main thread waits for another rank.
 """
 
 import contextlib
@@ -9,14 +9,14 @@ import os
 import threading
 import time
 import weakref
-from collections import defaultdict
-from dataclasses import dataclass
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from eshuf.world import process_group, store_of_ranks
 
-_OPENING_SECONDS = 10  # By which a thread may be behind another of its process.
+_THREAD_SECONDS = 10  # By which a thread may be behind another that was started with it.
 
 
 class Claim(NamedTuple):
@@ -25,6 +25,7 @@ class Claim(NamedTuple):
     answer: str  # All ranks must give the same.
     words: str  # For an error's message.
     start: int
+    is_spent: bool = False  # The loop resumes a pass that has no batch left.
 
 
 @dataclass
@@ -36,6 +37,16 @@ class Turn:
     resumes: int | None = 0  # In that pass. Unknown, if other ranks may have made fewer.
     has_failed: bool = False  # The latest read.
     is_unfinished: bool = False  # The latest loop, which began at its epoch's start.
+    spent: Counter[str] = field(default_factory=Counter)  # Such loops since the last other one.
+
+
+@dataclass
+class _Ledger:
+    """The ranks' shared list of the loops that threads have begun, in no fixed order."""
+
+    listed: list[tuple[str, str]] = field(default_factory=list)  # As far as this rank has read.
+    own: Counter[str] = field(default_factory=Counter)  # This rank's loops, by what they read.
+    lock: threading.Lock = field(default_factory=threading.Lock)
 
 
 class _Membership:
@@ -44,8 +55,8 @@ class _Membership:
     def __init__(self, group: Any) -> None:  # noqa: ANN401
         self.group, self.process = weakref.ref(group), os.getpid()
         self.turns = defaultdict[str, Turn](Turn)
-        self.lists = defaultdict[str, dict[str, str]](dict)  # Of `agree_on_opened`, as far as read.
-        self._rank, self._rounds = group.rank(), f"eshuf/{group.size()}/round"
+        self.ledgers: dict[str, _Ledger] = {}
+        self.rank, self._rounds = group.rank(), f"eshuf/{group.size()}/round"
         self._round: str | None = None
         self._joining = threading.Lock()
 
@@ -57,13 +68,13 @@ class _Membership:
         theirs, _, their_words = first.partition("\n")
         return theirs, their_words
 
-    def is_said(self, question: str) -> bool:
+    def is_said(self, question: str, *, once_ended: bool = False) -> bool:
         with contextlib.suppress(RuntimeError):
             return bool(store_of_ranks().check([self._key(question)]))
-        return False
+        return once_ended
 
     def named(self, words: str) -> str:
-        return f"rank {self._rank} {words}"
+        return f"rank {self.rank} {words}"
 
     def difference(self, their_words: str, words: str) -> ValueError:
         return ValueError(
@@ -84,7 +95,7 @@ class _Membership:
             found = store.compare_set(self._rounds, "", str(time.time())).decode()
             while found != self._round:
                 is_old = self._round is None and float(found) < _restarted_at()
-                if is_old or store.add(f"{self._rounds}/{found}/rank/{self._rank}", 1) > 1:
+                if is_old or store.add(f"{self._rounds}/{found}/rank/{self.rank}", 1) > 1:
                     found = store.compare_set(self._rounds, found, str(time.time())).decode()
                 else:
                     self._round = found
@@ -101,7 +112,6 @@ def _restarted_at() -> float:
 
 
 _membership: _Membership | None = None
-_opened: set[str] = set()  # The orders of the epochs that this process has cut into batches.
 
 
 def agree(question: str, answer: str, words: str) -> None:
@@ -138,6 +148,10 @@ def agree_on_loop(loops: str, claim: Claim) -> None:
     """Raises ValueError if another rank's next loop among these `loops` was another."""
     if (membership := _current()) is None:
         return
+    if claim.is_spent:  # It reads nothing, so it takes no turn.
+        _agree_on_start(loops, turn := membership.turns[loops], claim)
+        turn.spent[claim.answer] += 1
+        return
     turn = _after_previews(membership, loops, claim)
     after = Turn(turn.passes + 1)
     if claim.start:
@@ -145,30 +159,41 @@ def agree_on_loop(loops: str, claim: Claim) -> None:
         after = Turn(turn.passes, resumes)
     membership.turns[loops] = after
     if None not in (turn.resumes, after.resumes):
-        question = f"{loops} {turn.passes} {turn.resumes}"
-        agree(question, claim.answer, claim.words)
-        agree(f"{question} start", str(claim.start), f"begins after {claim.start} records")
+        agree(f"{loops} {turn.passes} {turn.resumes}", claim.answer, claim.words)
+        _agree_on_start(loops, turn, claim)
 
 
-def note_opened(order: str) -> None:
-    _opened.add(order)
+def _agree_on_start(loops: str, turn: Turn, claim: Claim) -> None:
+    if turn.resumes is not None:
+        loop = f"{loops} {turn.passes} {turn.resumes} {claim.answer} {turn.spent[claim.answer]}"
+        agree(f"{loop} start", str(claim.start), f"begins after {claim.start} records")
 
 
-def agree_on_opened(epochs: str, order: str, words: str) -> None:
-    """Adds an epoch to a list that the ranks share. Raises ValueError if no rank has read it yet,
-    while another has read one that this process does not even open."""
-    if (membership := _current()) is None:
+def agree_in_any_order(loops: str, claim: Claim) -> None:
+    """For a thread. Raises ValueError if this rank and another each have a loop that the other has
+    not begun. A rank that is merely ahead has all the loops of the one behind."""
+    if (membership := _current()) is None or claim.is_spent:
         return
-    note_opened(order)
-    listed = membership.lists[epochs]
-    while order not in listed:
-        theirs, their_words = membership.say(f"{epochs} {len(listed)}", order, words)
-        listed[theirs] = their_words
-    deadline = time.monotonic() + _OPENING_SECONDS
-    while listed[order] == membership.named(words) and (unknown := listed.keys() - _opened):
-        if threading.current_thread() is threading.main_thread() or time.monotonic() > deadline:
-            raise membership.difference(listed[unknown.pop()], words)
-        time.sleep(0.05)
+    if claim.start and membership.turns[loops].has_failed:  # A rank may try again alone.
+        return
+    ledger = membership.ledgers.setdefault(loops, _Ledger())
+    words, read = f"{claim.words}, from record {claim.start}", f"{claim.start} {claim.answer}"
+    with ledger.lock:
+        ledger.own[read] += 1
+        loop = f"{ledger.own[read]} {read}"
+        membership.say(f"{loops} {membership.rank} {loop}", "begun")
+        entry = f"{membership.rank} {loop}"
+        while all(theirs.partition(" ")[2] != loop for theirs, _ in ledger.listed):
+            ledger.listed.append(membership.say(f"{loops} {len(ledger.listed)}", entry, words))
+    deadline = time.monotonic() + _THREAD_SECONDS
+    for theirs, their_words in [*ledger.listed]:
+        rank, count, their_read = theirs.split(" ", 2)
+        while ledger.own[their_read] < int(count):
+            if membership.is_said(f"{loops} {rank} {loop}", once_ended=True):
+                break
+            if time.monotonic() > deadline:
+                raise membership.difference(their_words, words)
+            time.sleep(0.05)
 
 
 def turn_of(loops: str) -> Turn:

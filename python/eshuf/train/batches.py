@@ -6,7 +6,6 @@ from typing import Any, Literal, Self, TypedDict, get_args
 from eshuf.read.never_short import NeverShort
 from eshuf.read.runs import Runs
 from eshuf.read.samples import Batch, Samples
-from eshuf.train.agreement import note_opened
 from eshuf.train.comparison import Comparison
 from eshuf.train.place import Place, State
 from eshuf.world import (
@@ -67,7 +66,7 @@ class Batches:
         self._inherited: Rank | None = None
         self._jax_processes = 1
         self._checked(self._given or Rank(0, 1))
-        note_opened(epoch.order)  # That may take a request, which `state` must not wait for.
+        _ = epoch.order  # That may take a request, which `state` must not wait for.
 
     def __getstate__(self) -> dict[str, Any]:
         """A spawned loader worker is in no process group, so it is told its parent's place."""

@@ -11,8 +11,8 @@ from eshuf.train.agreement import (
     Claim,
     Turn,
     agree,
+    agree_in_any_order,
     agree_on_loop,
-    agree_on_opened,
     announce_loop,
     turn_of,
 )
@@ -40,7 +40,8 @@ def _loops(batches: Cut, kind: str) -> str:
 def _claim(batches: Cut, start: int) -> Claim:
     epoch, size, ranks = batches.epoch, batches.global_batch_size, batches.rank().ranks
     cut = f"with tail={batches.tail!r} for {ranks} ranks in batches of {size}"
-    return Claim(f"{epoch.order} {cut}", f"has {epoch.describe()} {cut}", start)
+    is_spent = start > 0 and not batches.count(start)
+    return Claim(f"{epoch.order} {cut}", f"has {epoch.describe()} {cut}", start, is_spent)
 
 
 def _agree_on_slices(batches: Cut) -> None:
@@ -54,7 +55,7 @@ def comparison_at_take(batches: Cut, start: int) -> Callable[[], None] | None:
     """Prefetching threads run in any order, but all ranks take their passes in the same one."""
     if not place_in_process_group() or batches.rank().ranks == 1:
         return None
-    answer, words, _ = _claim(batches, start)
+    answer, words, *_ = _claim(batches, start)
     claim = Claim(f"{answer} {start}", f"{words}, from record {start}", 0)
     return partial(_agree_in_main_thread, _loops(batches, "take"), claim)
 
@@ -65,7 +66,7 @@ def _agree_in_main_thread(loops: str, claim: Claim) -> None:
 
 
 class Comparison:
-    """Of one loop in the rank's process. One rank may take a first batch alone."""
+    """Of one loop in the rank's process. One rank's main thread may take a first batch alone."""
 
     def __init__(self, batches: Cut, start: int) -> None:
         self._batches, self._start = batches, start
@@ -82,23 +83,24 @@ class Comparison:
         if not self._is_made and place_in_process_group() and batches.rank().ranks > 1:
             if batches.members is None:
                 under_accelerate.refuse_second_division(number)
-            # Threads run in any order, so their loops are counted for each length of epoch.
-            in_order = threading.current_thread() is threading.main_thread()
-            self._loops = _loops(batches, "loop" if in_order else f"thread {len(batches.epoch)}")
-            announce_loop(self._loops, claim := _claim(batches, self._start))
-            if number or not left:
-                self._compare(claim, in_order=in_order)
+            claim = _claim(batches, self._start)
+            if threading.current_thread() is threading.main_thread():
+                self._loops = _loops(batches, "loop")
+                announce_loop(self._loops, claim)
+                if number or not left:
+                    self._compare(agree_on_loop, claim)
+            else:
+                self._loops = _loops(batches, "thread")
+                self._compare(agree_in_any_order, claim)
         if self._fault:
             raise ValueError(self._fault)
         self._turn.is_unfinished = number + 1 < left and not self._start
 
-    def _compare(self, claim: Claim, *, in_order: bool) -> None:
-        self._is_made, batches = True, self._batches
+    def _compare(self, agree_on: Callable[[str, Claim], None], claim: Claim) -> None:
+        self._is_made = True
         try:
-            agree_on_loop(self._loops, claim)
-            if not in_order:  # The loop has no fixed place among the others.
-                agree_on_opened(_loops(batches, "threads"), batches.epoch.order, claim.words)
-            _agree_on_slices(batches)
+            agree_on(self._loops, claim)
+            _agree_on_slices(self._batches)
         except ValueError as error:
             self._fault = str(error)
         self._turn = turn_of(self._loops)
