@@ -2,6 +2,11 @@
 # the folder `arrow` of the build. Without that folder, all but eshuf-arrow is built.
 file(STRINGS cmake/arrow-version ESHUF_ARROW_VERSION)
 target_compile_definitions(eshuf_cli PRIVATE ESHUF_ARROW_VERSION="${ESHUF_ARROW_VERSION}")
+# Releases with one name for their library have one binary interface: 25.0.x is libparquet.so.2500.
+string(REGEX REPLACE "^([0-9]+)\\.([0-9])\\..*" "libparquet.so.\\10\\2" eshuf_parquet_library
+       ${ESHUF_ARROW_VERSION})
+set_source_files_properties(src/app/cli/arrow_program.cc PROPERTIES
+  COMPILE_DEFINITIONS ESHUF_PARQUET_LIBRARY="${eshuf_parquet_library}")
 file(GLOB eshuf_arrow_libraries CONFIGURE_DEPENDS
      ${PROJECT_BINARY_DIR}/arrow/lib/libarrow.so ${PROJECT_BINARY_DIR}/arrow/lib/libparquet.so
      ${PROJECT_BINARY_DIR}/arrow/lib/libsnappy.so)

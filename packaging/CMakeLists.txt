@@ -1,4 +1,4 @@
-# The .deb and the tarball. scripts/package makes both.
+# The .deb and the tarball, and the program of the platform wheel. scripts/package makes them.
 add_executable(describe describe.cc)
 target_link_libraries(describe PRIVATE eshuf_cli)
 add_custom_command(OUTPUT eshuf.1.gz eshuf.bash
@@ -6,6 +6,17 @@ add_custom_command(OUTPUT eshuf.1.gz eshuf.bash
   COMMAND gzip -9nf eshuf.1
   DEPENDS describe)
 add_custom_target(manual ALL DEPENDS eshuf.1.gz eshuf.bash)
+
+# The programs that are shipped must start on RHEL 9. They name libgcrypt's own library too, or it
+# would not be sought beside them.
+foreach(program eshuf eshuf-arrow)
+  if(TARGET ${program})
+    target_sources(${program} PRIVATE older_libstdcxx.cc)
+    target_link_options(${program} PRIVATE
+      LINKER:--wrap=_ZNSt18condition_variable4waitERSt11unique_lockISt5mutexE
+      LINKER:--push-state,--no-as-needed,-lgpg-error,--pop-state)
+  endif()
+endforeach()
 
 # eshuf finds etcd beside itself, so the two share a folder that is not on the PATH.
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME program)
@@ -30,14 +41,15 @@ install(DIRECTORY ../docs ../examples ../journal DESTINATION ${doc} PATTERN __py
 install(FILES ../LICENSE DESTINATION ${doc} RENAME copyright)
 install(FILES ${PROJECT_BINARY_DIR}/etcd-server/usr/share/doc/etcd-server/copyright
         DESTINATION ${doc}/licenses RENAME etcd)
-foreach(package libcli11-dev libfmt9 libisal2 libprotobuf-lite32
-                liburiparser1 libxxhash-dev nlohmann-json3-dev)
+foreach(package libcli11-dev libfmt9 libgcrypt20 libgpg-error0 libisal2 libprotobuf-lite32
+                libsnappy1v5 liburiparser1 libxxhash-dev libzstd1 nlohmann-json3-dev)
   install(FILES /usr/share/doc/${package}/copyright DESTINATION ${doc}/licenses RENAME ${package})
 endforeach()
 
-# The tarball is for users who cannot install packages: it brings the libraries that Debian's base
-# system lacks. The .deb depends on them instead.
-foreach(library libfmt.so.9 libisal.so.2 libprotobuf-lite.so.32 liburiparser.so.1)
+# The tarball and the wheel bring all libraries but those of C, C++ and OpenSSL, which knows the
+# system's authorities. The .deb depends on them instead.
+foreach(library libfmt.so.9 libgcrypt.so.20 libgpg-error.so.0 libisal.so.2 libprotobuf-lite.so.32
+                libsnappy.so.1 liburiparser.so.1 libzstd.so.1)
   file(REAL_PATH /usr/lib/${CMAKE_LIBRARY_ARCHITECTURE}/${library} file)
   install(FILES ${file} DESTINATION lib/eshuf RENAME ${library} COMPONENT libraries)
 endforeach()

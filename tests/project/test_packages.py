@@ -1,16 +1,24 @@
-"""The .deb and the tarball work away from the checkout. Nothing is installed on the machine."""
+"""The .deb, the tarball and the wheels work away from the checkout."""
 
 import gzip
 import itertools
+import os
 import re
+import shutil
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
 import made_up
+import reference
 from harness import BINARY, ROOT, assert_output, wait_until, write_records
+
+# RHEL 9 has these, and Ubuntu 22.04 the same or later ones.
+NEWEST_SYMBOLS = {"GLIBC": "2.34", "GLIBCXX": "3.4.29", "CXXABI": "1.3.13", "OPENSSL": "3.0.0"}
+SYSTEMS_LIBRARIES = {"libc", "libcrypto", "libgcc_s", "libm", "libssl", "libstdc++"}
 
 
 def output_of(*command, **options):
@@ -31,6 +39,21 @@ def assert_runs_a_job(prefix, start_cluster, folder):
     cluster.run("dataset", "add", "data", write_records(folder / "data.txt", records))
     cluster.run("get", cluster.shuffle("data", "--seed", 1), "-o", folder / "epoch")
     assert_output(folder / "epoch", records, seed=1)
+    return cluster
+
+
+def assert_needs_only_old_libraries(folder):
+    def numbers(version):
+        return [*map(int, version.split("."))]
+
+    libraries = re.findall(r"(\S+)\.so\S* => (.*) \(", output_of("ldd", folder / "eshuf"))
+    assert {name for name, path in libraries if not path.startswith(str(folder))} == (
+        SYSTEMS_LIBRARIES
+    )
+    symbols = output_of("objdump", "-T", *folder.glob("e*"), *folder.glob("lib*"))
+    needed = re.findall(rf"\*UND\*.*\(({'|'.join(NEWEST_SYMBOLS)})_([\d.]+)\) +(\S+)", symbols)
+    assert {library for library, _, _ in needed} == set(NEWEST_SYMBOLS)
+    assert [each for each in needed if numbers(each[1]) > numbers(NEWEST_SYMBOLS[each[0]])] == []
 
 
 def test_the_deb_runs_a_job_and_depends_on_its_libraries(tmp_path, start_cluster):
@@ -47,12 +70,7 @@ def test_the_tarball_runs_a_job_with_the_libraries_that_it_brings(tmp_path, star
     prefix = tmp_path / "any folder"
     prefix.mkdir()
     output_of("tar", "-xf", pack("TGZ", tmp_path), "-C", prefix, "--strip-components=1")
-    libraries = re.findall(r"(\S+)\.so\S* => (.*) \(", output_of("ldd", prefix / "lib/eshuf/eshuf"))
-    from_system = {name for name, path in libraries if not path.startswith(str(prefix))}
-    base = (
-        "libc libcrypto libgcc_s libgcrypt libgpg-error liblz4 libm libssl libstdc++ libz libzstd"
-    )
-    assert from_system <= set(base.split())
+    assert_needs_only_old_libraries(prefix / "lib/eshuf")
     assert_runs_a_job(prefix, start_cluster, tmp_path)
     manual = prefix / "share/doc/eshuf"
     for page in [*manual.glob("*.md"), *manual.glob("docs/**/*.md")]:
@@ -67,6 +85,68 @@ def test_the_wheel_is_whole_and_has_the_programs_version(eshuf, tmp_path):
     script = "import eshuf; print(eshuf.__file__)"
     imported = output_of(sys.executable, "-c", script, env={"PYTHONPATH": wheel}, cwd=tmp_path)
     assert imported.startswith(str(wheel))
+
+
+@pytest.fixture(scope="module")
+def from_pip(tmp_path_factory):
+    """A new environment of the oldest Python, in which pip has chosen between the two wheels."""
+    python = BINARY.parent / "oldest-python/bin/python"
+    if not python.exists():
+        pytest.skip("scripts/test had no micromamba")
+    folder = tmp_path_factory.mktemp("pip")
+    output_of(ROOT / "scripts/wheel", folder / "wheels", BINARY.parent)
+    prefix = folder / "any environment"
+    output_of(python, "-m", "venv", "--system-site-packages", prefix)
+    output_of(prefix / "bin/pip", "install", "--no-index", "-f", folder / "wheels", "eshuf")
+    yield prefix
+    shutil.rmtree(folder)
+
+
+def test_pip_installs_a_program_that_runs_a_job_and_a_package_that_reads_it(
+    from_pip, tmp_path, start_cluster
+):
+    assert_needs_only_old_libraries(from_pip / "lib/python3.10/site-packages/eshuf_program")
+    cluster = assert_runs_a_job(from_pip, start_cluster, tmp_path)
+    script = """if True:
+        import eshuf, sys
+        job = eshuf.Client().submit(["data"], seed=2)
+        for epoch in job.wait(), eshuf.open_folder("epoch"):
+            sys.stdout.buffer.writelines(epoch)
+    """
+    read = subprocess.check_output(
+        [from_pip / "bin/python", "-I", "-c", script], env=cluster.environment, cwd=tmp_path
+    )
+    records = made_up.typical(1000)
+    assert read == b"".join(reference.shuffle(records, 2) + reference.shuffle(records, 1))
+
+
+def test_the_program_from_pip_takes_arrow_from_a_pyarrow_of_its_version(from_pip, tmp_path):
+    pyarrow, parquet = map(pytest.importorskip, ("pyarrow", "pyarrow.parquet"))
+    parquet.write_table(pyarrow.table({"n": range(10)}), tmp_path / "a.parquet")
+
+    def shuffle(site):
+        command = [from_pip / "bin/eshuf", "shuffle", "a.parquet", "-o", "out", "--seed", "42"]
+        options = {"env": os.environ | {"PYTHONPATH": site}, "cwd": tmp_path, "text": True}
+        return subprocess.run(command, capture_output=True, **options)
+
+    other = tmp_path / "other/pyarrow"
+    for name in "__init__.py", "libparquet.so.1900":
+        write_records(other / name, [])
+    for site in "", other.parent:
+        assert f"pip install pyarrow=={pyarrow.__version__}" in shuffle(site).stderr
+    shutil.rmtree(other)
+
+    # PyPI's package has the libraries inside it, and conda's in the environment's `lib`.
+    write_records(other / "__init__.py", [])
+    for library in (BINARY.parent / "arrow/lib").glob("*.so*"):
+        (other / library.name).symlink_to(library)
+    for site in other.parent, Path(pyarrow.__file__).parents[1]:
+        result = shuffle(site)
+        assert result.returncode == 0, result.stderr
+        assert parquet.read_table(tmp_path / "out")["n"].to_pylist() == reference.shuffle(
+            [*range(10)], 42
+        )
+        shutil.rmtree(tmp_path / "out")
 
 
 def help_texts(eshuf, path=()):

@@ -9,7 +9,7 @@ import urllib.parse
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent import futures
 from functools import partial
-from typing import Any, TypedDict, Unpack
+from typing import Any, TypedDict
 
 from eshuf.arguments import in_order, seed_text, whole_number
 from eshuf.client.phases import Mixtures, PhasedSeries
@@ -18,6 +18,7 @@ from eshuf.client.submitting import Excluded, Recipe, as_json, post_job
 from eshuf.errors import EshufError, NotFoundError, QuotaError, RefusedError
 from eshuf.match import Fields, Match, find_match, has_pattern, pinned, require_same_records
 from eshuf.net.api import Api, Patience
+from eshuf.newer_typing import Unpack
 from eshuf.read.cluster_epoch import ClusterEpoch, Reshuffle, Summary
 from eshuf.read.epoch import Epoch, Origin, holds_parquet, holds_tokens
 from eshuf.read.prefetch import start

@@ -169,8 +169,8 @@ def _expire_later(credentials: Any, minutes: int) -> None:  # noqa: ANN401
     from botocore.credentials import RefreshableCredentials
 
     if isinstance(credentials, RefreshableCredentials):
-        lag = datetime.timedelta(minutes=minutes)
-        vars(credentials)["_time_fetcher"] = lambda: datetime.datetime.now(datetime.UTC) + lag
+        lag, utc = datetime.timedelta(minutes=minutes), datetime.timezone.utc
+        vars(credentials)["_time_fetcher"] = lambda: datetime.datetime.now(utc) + lag
 
 
 @functools.cache

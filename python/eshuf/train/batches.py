@@ -1,8 +1,9 @@
 """One rank's batches of an epoch. They depend on nothing but positions, so any can come first."""
 
 from collections.abc import Iterator, Mapping
-from typing import Any, Literal, Self, TypedDict, get_args
+from typing import Any, Literal, TypedDict, get_args
 
+from eshuf.newer_typing import Self
 from eshuf.read.never_short import NeverShort
 from eshuf.read.runs import Runs
 from eshuf.read.samples import Batch, Samples

@@ -87,7 +87,7 @@ def _seeding(generator: torch.Generator, batches: Batches, start: int) -> torch.
     source = generator.clone_state() if start else generator
     draw = torch.empty((), dtype=torch.int64, device=source.device).random_(generator=source)
     seed = hashlib.sha256(f"{draw} {batches.epoch.digest} {start}".encode()).digest()[:8]
-    return torch.Generator(source.device).manual_seed(int.from_bytes(seed))
+    return torch.Generator(source.device).manual_seed(int.from_bytes(seed, "big"))
 
 
 class Workers:

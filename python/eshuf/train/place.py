@@ -3,9 +3,10 @@
 import json
 from collections.abc import Mapping
 from dataclasses import dataclass, fields
-from typing import Any, Self, TypedDict
+from typing import Any, TypedDict
 
 from eshuf.match import Match
+from eshuf.newer_typing import Self
 
 
 class State(TypedDict):
