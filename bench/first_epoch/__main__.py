@@ -3,7 +3,8 @@
 The floor fetches each file, decodes it and writes it once, with curl, zstd, libdeflate or pyarrow.
 The place `s3` is a MinIO on this machine, and all files lie in memory. The ways are:
 
-  cache    `dataset add --cache`, a job without spare copies, and `export`, on a new cluster
+  cluster  `eshuf shuffle --cluster`, on a new cluster
+  cache    `dataset add --cache`, a job without spare copies, and `export`
   stored   the same with the default copies
   shuffle  `eshuf shuffle`, without a cluster
 
@@ -62,6 +63,9 @@ def one_epoch(args: argparse.Namespace, place: Place, way: str, seed: str) -> re
         tempfile.TemporaryDirectory("", "eshuf-bench-", args.dir) as folder,
         local_cluster(args, Path(folder)) as cluster,
     ):
+        if way == "cluster":
+            call = partial(cluster.call, "shuffle", *source, *order, "-o", output, "--cluster")
+            return measure(place, {"shuffle": call})
         cache, no_spare = (["--cache"], ["--no-spare"]) if way == "cache" else ([], [])
         submit = partial(cluster.call, "submit", "data", *order, *no_spare, "--wait")
         jobs: list[str] = []
@@ -140,7 +144,7 @@ def main() -> None:
     add = parser.add_argument
     add("--shapes", nargs="+", choices=shapes.SHAPES, default=["jsonl.zst"])
     add("--places", nargs="+", choices=["s3", "files"], default=["s3"])
-    add("--ways", nargs="+", choices=["cache", "stored", "shuffle"], default=["cache"])
+    add("--ways", nargs="+", choices=["cluster", "cache", "stored", "shuffle"], default=["cluster"])
     add("--eshuf", dest="programs", nargs="+", type=Path, default=[BUILD / "eshuf"], help="in turn")
     add("--text", type=Path, default=Path("text"), help="the folder that real_text has made")
     add("--bytes", type=float, default=CORES * 3e9 / 16, help="before any compression")

@@ -42,13 +42,27 @@ void Mixer::Settle() {
   for (size_t index = 0; index < sources_.size(); ++index) {
     sizes_[index].fingerprint = sources_[index].whole.Fingerprint();
   }
+  Resolve();
+}
+
+NumberSets Mixer::SettleCounted(std::span<const MixSource> counted) {
+  for (size_t index = 0; index < sources_.size(); ++index) {
+    sources_[index].counted = true;
+    sizes_[index].whole = counted[index].whole;
+    sizes_[index].fingerprint = counted[index].fingerprint;
+  }
+  return Resolve();
+}
+
+NumberSets Mixer::Resolve() {
   CheckHoldout(request_, sizes_, format_);
   mix_ = ResolveMixture(request_, sizes_, epoch_);
-  const NumberSets long_lists = AddExclusions(request_, sizes_, mix_);
+  NumberSets long_lists = AddExclusions(request_, sizes_, mix_);
   excluded_ = ExcludedOf(mix_, long_lists);
   if (std::ranges::all_of(sources_, &Source::counted)) CheckExclusions(request_, excluded_, sizes_);
   CheckWeightsSurviveExclusions(request_, sizes_, mix_, epoch_);
   Number();
+  return long_lists;
 }
 
 void Mixer::Number() {

@@ -39,6 +39,10 @@ class Mixer {
   // After the last Count. The calls below come after it.
   void Settle();
 
+  // In place of Count and Settle, for sources that were counted elsewhere. Each has its size and
+  // its fingerprint. Returns the mixture's long lists.
+  NumberSets SettleCounted(std::span<const MixSource> counted);
+
   // Of a counted source, what the epoch is likely to have. Of another, only a guess at its bytes.
   [[nodiscard]] std::vector<SourceAmount> Expected() const;
   [[nodiscard]] uint64_t ExpectedBytes() const;
@@ -73,6 +77,7 @@ class Mixer {
   // A record that is excluded from one source must not stay in through an equal one.
   [[nodiscard]] bool ComparesSources() const { return request_.exclude && sources_.size() > 1; }
 
+  NumberSets Resolve();
   void Number();
 
   MixRequest request_;

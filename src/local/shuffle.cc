@@ -80,11 +80,6 @@ uint64_t ExclusionBytes(const MixRequest& mix) {
   return mix.after ? 2 * (own + bytes_of(mix.after->long_lists)) : own;
 }
 
-std::vector<std::string> SourceNames(const LocalShuffleOptions& options) {
-  return options.mix.recipe && options.inputs.empty() ? SourceNamesOf(*options.mix.recipe)
-                                                      : options.inputs;
-}
-
 Inputs List(const LocalShuffleOptions& options, bool as_sources, const ListingOptions& listing) {
   if (options.mix.recipe)
     return ListForRecipe(*options.mix.recipe, options.inputs, options.format, listing);
@@ -144,6 +139,17 @@ Budget MakeBudget(Budget::Request request, const std::optional<Budget::PlainInpu
   return Budget(request);
 }
 
+}  // namespace
+
+Inputs ListForShuffle(const LocalShuffleOptions& options, bool as_sources) {
+  return ListWithinMemory(options, as_sources || !options.mix.empty()).inputs;
+}
+
+std::vector<std::string> SourceNames(const LocalShuffleOptions& options) {
+  return options.mix.recipe && options.inputs.empty() ? SourceNamesOf(*options.mix.recipe)
+                                                      : options.inputs;
+}
+
 pb::OutputPlan PlanOutput(const LocalShuffleOptions& options, const pb::Format& format,
                           const Digest& input) {
   pb::OutputPlan plan;
@@ -159,8 +165,6 @@ pb::OutputPlan PlanOutput(const LocalShuffleOptions& options, const pb::Format& 
   plan.set_zstd(options.zstd);
   return plan;
 }
-
-}  // namespace
 
 LocalShuffleResult ShuffleLocally(const LocalShuffleOptions& options) {
   // Otherwise each thread's heap would keep the largest window that it has decoded with.

@@ -10,6 +10,7 @@
 #include "local/progress.h"
 #include "local/shared_input.h"
 #include "records/format/format.pb.h"
+#include "records/order/digest.h"
 #include "records/order/mix_report.h"
 #include "records/order/mix_request.h"
 
@@ -43,7 +44,18 @@ struct LocalShuffleResult {
   Skipped skipped;
   uint64_t bytes_spilled = 0;
   std::vector<std::string> header_notes{};  // See Inputs::notes.
+  bool knows_skipped = true;  // False if an earlier run on a cluster has read the input.
 };
+
+// The inputs as ShuffleLocally lists and judges them, for a shuffle that runs elsewhere. With a
+// mixture or `as_sources`, each file says which of SourceNames is its source.
+Inputs ListForShuffle(const LocalShuffleOptions& options, bool as_sources);
+std::vector<std::string> SourceNames(const LocalShuffleOptions& options);
+
+// The output of so many records, but for its mixture. Throws kInvalid if they do not fit the
+// shards.
+pb::OutputPlan PlanOutput(const LocalShuffleOptions& options, const pb::Format& format,
+                          const Digest& input);
 
 // The output appears only if its keys ascend and its digest equals the input's. However the call
 // ends, it leaves nothing else behind.

@@ -14,25 +14,19 @@
 #include "app/cli/option_checks.h"
 #include "app/cli/part.h"
 #include "app/cli/progress_bar.h"
+#include "app/cli/steps.h"
 #include "app/cli/table.h"
 #include "app/launch/machine.h"
-#include "cluster/client/load/sources.h"
 #include "cluster/client/load/upload.h"
-#include "records/format/megatron_index.h"
 #include "records/format/parquet_header.h"
 #include "records/format/tokens.h"
 #include "records/input/input.h"
 #include "records/input/rules/inspection.h"
-#include "records/output/shards_as_input.h"
 #include "records/s3/location.h"
 #include "runtime/base/bytes.h"
-#include "runtime/io/machine_limits.h"
 
 namespace eshuf {
 namespace {
-
-// It must fit twice into one transaction of etcd.
-constexpr size_t kHeaderBytesMax = 450'000;
 
 constexpr size_t kHoldersShownMax = 20;
 
@@ -71,26 +65,9 @@ void RequirePlainFiles(const Inputs& inputs) {
   }
 }
 
-// For the workers.
-void MakeAbsolute(Inputs& inputs) {
-  for (pb::InputFile& file : inputs.files) {
-    if (file.stream() || IsS3Url(file.path())) continue;
-    file.set_path(LastingPath(file.path()));
-    if (file.has_index()) file.mutable_index()->set_path(MegatronIndexPath(file.path()));
-  }
-}
-
 const char* ReadBy(const AddResult& result) {
   if (result.units_read_by_workers == 0) return "client";
   return result.units_read_here == 0 ? "workers" : "both";
-}
-
-AddResult Send(Connection& connection, AddOptions options, const Inputs& inputs, bool in_place) {
-  uint64_t total_bytes = 0;
-  for (const pb::InputFile& file : inputs.files) total_bytes += file.size();
-  ProgressBar bar;
-  options.on_progress = [&](uint64_t done) { bar.ShowBytes("loading", done, total_bytes); };
-  return connection.Run(AddFiles(connection.api(), options, inputs, in_place));
 }
 
 void PrintAdded(const AddOptions& options, const Inputs& inputs, const AddResult& result) {
@@ -141,19 +118,12 @@ void Add(const Arguments& arguments) {
         Stage::kPartListed, rules,
         {.paths = arguments.inputs, .format_name = arguments.format, .columns = arguments.columns},
         inputs);
-  if (inputs.format.header().size() > kHeaderBytesMax) {
-    throw Error(ErrorKind::kInvalid,
-                "{}: its {} {}, and a cluster keeps at most {}. `eshuf "
-                "shuffle` has no such limit",
-                inputs.files.front().path(),
-                IsParquet(inputs.format) ? "schema and metadata take" : "header takes",
-                FormatSize(inputs.format.header().size()), FormatSize(kHeaderBytesMax));
-  }
-  CheckShardsAmong(inputs.files, MemoryAllowed(), CoresAllowed());
   if (arguments.in_place) RequirePlainFiles(inputs);
-  if (arguments.in_place || arguments.cache) MakeAbsolute(inputs);
-  if (!arguments.in_place) FindRealPaths(inputs);
-  const AddResult result = Send(connection, options, inputs, arguments.in_place);
+  AddResult result;
+  {
+    ProgressBar bar;
+    result = LoadFiles(connection, options, inputs, arguments.in_place, bar);
+  }
   if (!result.beyond_workers.empty()) {
     fmt::print(stderr,
                "eshuf: this file is no last copy, since the workers could not read it: {:?}\n",

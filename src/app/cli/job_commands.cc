@@ -11,6 +11,7 @@
 #include "app/cli/mix_options.h"
 #include "app/cli/option_checks.h"
 #include "app/cli/progress_bar.h"
+#include "app/cli/steps.h"
 #include "app/cli/table.h"
 #include "cluster/client/exclusions.h"
 #include "records/order/job_key.h"
@@ -22,9 +23,6 @@ namespace eshuf {
 namespace {
 
 using Json = nlohmann::json;
-
-// Each request waits a second at the coordinator, so one that is silent for this long is stuck.
-constexpr Duration kWaitPatience = 5s;
 
 constexpr size_t kNamesShownMax = 6;
 
@@ -50,12 +48,6 @@ struct Arguments {
 };
 
 std::string PathOf(const std::string& job) { return "/v1/jobs/" + PercentEncode(job); }
-
-bool HasEnded(const Json& job) { return job["state"] != "queued" && job["state"] != "running"; }
-
-bool LacksCopies(const Json& job) {
-  return job["state"] == "committed" && !job.value("all_copies", true);
-}
 
 // How far it is, or why it waits or failed.
 std::string Remark(const Json& job) {
@@ -93,18 +85,8 @@ std::string RecordsOf(const Json& job) {
 }
 
 Task<Json> Wait(ApiClient& api, const Arguments& arguments) {
-  const HttpRequest request{
-      .method = "GET",
-      .path = PathOf(arguments.job),
-      .query = {{"wait", "1"}, {"all_copies", arguments.all_copies ? "1" : "0"}}};
   ProgressBar bar;
-  for (;;) {
-    const Json job = co_await api.SendForJson(request, kWaitPatience);
-    if (HasEnded(job) && !(arguments.all_copies && LacksCopies(job))) co_return job;
-    std::string label = job.contains("waiting_for") ? Remark(job) : TextAt(job, "phase");
-    if (HasEnded(job)) label += ", waiting for spare copies";
-    bar.ShowFraction(Printable(label), job.value("progress", 0.0));
-  }
+  co_return co_await WaitForJob(api, arguments.job, arguments.all_copies, bar);
 }
 
 // Unless a recipe has them.
@@ -243,16 +225,6 @@ void ShowList(const Json& listing) {
   PrintTable(rows);
   const size_t unlisted = listing.value("total", size_t{0}) - listing["jobs"].size();
   if (unlisted != 0) fmt::print("and {} older ones; --limit shows more\n", unlisted);
-}
-
-void CheckNotAborted(const Json& job) {
-  if (TextAt(job, "state") == "failed") {
-    throw Error(ErrorKind::kConflict, "job {} failed: {}", TextAt(job, "job"),
-                TextAt(job, "error"));
-  }
-  if (TextAt(job, "state") == "cancelled") {
-    throw Error(ErrorKind::kConflict, "job {} was cancelled", TextAt(job, "job"));
-  }
 }
 
 void AddSubmit(CLI::App& app, const std::shared_ptr<Arguments>& arguments) {

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cmath>
 #include <cstdio>
 
 #include "runtime/base/bytes.h"
@@ -15,12 +16,6 @@ namespace {
 constexpr auto kDrawPeriod = std::chrono::milliseconds(100);
 constexpr size_t kBarColumns = 30;
 constexpr const char* kEraseLine = "\r\033[K";
-
-std::string Bar(std::string_view label, double fraction) {
-  fraction = std::clamp(fraction, 0.0, 1.0);
-  const std::string filled(static_cast<size_t>(fraction * kBarColumns), '=');
-  return fmt::format("{} [{:<{}}] {:3.0f}%", label, filled, kBarColumns, 100 * fraction);
-}
 
 // A line that wraps could not be erased.
 size_t ColumnsMax() {
@@ -36,6 +31,11 @@ ProgressBar::ProgressBar()
 
 ProgressBar::~ProgressBar() {
   if (drawn_) std::fputs(kEraseLine, stderr);
+}
+
+void ProgressBar::BeginStep(double from, double to) {
+  from_ = from;
+  to_ = to;
 }
 
 void ProgressBar::ShowBytes(std::string_view label, uint64_t done_bytes, uint64_t total_bytes) {
@@ -56,6 +56,12 @@ void ProgressBar::ShowFraction(std::string_view label, double fraction) {
 void ProgressBar::Say(std::string_view line) {
   const std::scoped_lock lock(mutex_);
   fmt::print(stderr, "{}{}\n", drawn_ ? kEraseLine : "", line);
+}
+
+std::string ProgressBar::Bar(std::string_view label, double fraction) const {
+  fraction = std::lerp(from_, to_, std::clamp(fraction, 0.0, 1.0));
+  const std::string filled(static_cast<size_t>(fraction * kBarColumns), '=');
+  return fmt::format("{} [{:<{}}] {:3.0f}%", label, filled, kBarColumns, 100 * fraction);
 }
 
 void ProgressBar::Draw(std::string_view line) {

@@ -9,13 +9,16 @@
 
 namespace eshuf {
 
-// Any thread may call, as often as it likes. The line is erased when the bar is destroyed.
+// Any thread may show progress, as often as it likes. The line is erased when the bar is destroyed.
 class ProgressBar {
  public:
   ProgressBar();
   ProgressBar(const ProgressBar&) = delete;
   ProgressBar& operator=(const ProgressBar&) = delete;
   ~ProgressBar();
+
+  // For work in several steps: what is shown from now on fills this stretch of the bar.
+  void BeginStep(double from, double to);
 
   // With a `total_bytes` of 0, for not known, only the bytes done are shown.
   void ShowBytes(std::string_view label, uint64_t done_bytes, uint64_t total_bytes);
@@ -29,9 +32,12 @@ class ProgressBar {
  private:
   using Clock = std::chrono::steady_clock;
 
+  [[nodiscard]] std::string Bar(std::string_view label, double fraction) const;
   void Draw(std::string_view line);
 
   bool on_terminal_;
+  double from_ = 0;
+  double to_ = 1;
   std::mutex mutex_;
   Clock::time_point next_draw_;
   bool drawn_ = false;

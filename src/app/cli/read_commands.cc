@@ -4,7 +4,6 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
-#include <filesystem>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <optional>
@@ -17,6 +16,7 @@
 #include "app/cli/option_checks.h"
 #include "app/cli/part.h"
 #include "app/cli/progress_bar.h"
+#include "app/cli/steps.h"
 #include "app/cli/table.h"
 #include "app/launch/machine.h"
 #include "cluster/client/read/job.h"
@@ -26,7 +26,6 @@
 #include "records/input/parquet_library.h"
 #include "records/output/output_reader.h"
 #include "runtime/base/bytes.h"
-#include "runtime/base/crypto.h"
 
 namespace eshuf {
 namespace {
@@ -74,12 +73,6 @@ std::string Fetch(Connection& cluster, std::string path, HttpQuery query = {}) {
 
 Manifest FetchManifest(Connection& cluster, std::string_view job) {
   return ParseManifest(Fetch(cluster, JobPath(job, "manifest")));
-}
-
-ByteCounter ShowOn(ProgressBar& bar, std::string_view label, uint64_t total_bytes) {
-  return [&bar, label, total_bytes, done = uint64_t{0}](uint64_t bytes) mutable {
-    bar.ShowBytes(label, done += bytes, total_bytes);
-  };
 }
 
 // Prints `facts` and the manifest's totals as JSON, or else one line.
@@ -132,50 +125,20 @@ void Get(const ReadArguments& arguments) {
          {{"job", arguments.job}, {"output", arguments.folder}});
 }
 
-// Returns whether the folder is finished.
-bool ExportFromHere(Connection& cluster, const ReadArguments& arguments, const std::string& path) {
-  const Part part = arguments.part ? ParsePart(*arguments.part) : Part();
-  const std::unique_ptr<JobReader> job = OpenJobToWrite(cluster, arguments);
-  const ParquetExport request{
-      .folder = path, .zstd = !arguments.compress.empty(), .part = part.index, .parts = part.count};
-  ProgressBar bar;
-  const uint64_t bytes = job->layout().record_bytes() / part.count;
-  return cluster.Run(ExportParquet(*job, request, ShowOn(bar, "exporting", bytes)));
-}
-
-// Any coordinator takes an export up where it stands, so the same request is simply repeated.
-void ExportByWorkers(Connection& cluster, const ReadArguments& arguments, const std::string& path) {
-  if (arguments.part) {
-    throw Error(ErrorKind::kInvalid, "--part is for Parquet. The workers export other formats");
-  }
-  const nlohmann::json request{
-      {"path", path}, {"compress", arguments.compress}, {"id", Hex(SecureRandomBytes(16))}};
-  nlohmann::json status;
-  std::chrono::steady_clock::time_point next_word;
-  for (ProgressBar bar; status.is_null() || status.at("state") == "running";) {
-    status = cluster.Run(cluster.api().Post(JobPath(arguments.job, "export"), request));
-    if (status.contains("waiting_for") && std::chrono::steady_clock::now() >= next_word) {
-      bar.Say("Waiting for " + Printable(status.value("waiting_for", "")));
-      next_word = std::chrono::steady_clock::now() + 15s;
-    }
-    bar.ShowBytes("exporting", status.at("bytes_done"), status.at("bytes"));
-  }
-  if (status.at("state") != "done") {
-    throw Error(ErrorKind::kUnavailable, "{}", status.at("error").get<std::string>());
-  }
-}
-
 void Export(const ReadArguments& arguments) {
   Connection cluster;
-  const bool is_url = arguments.folder.find("://") != std::string::npos;
-  const std::string path =
-      is_url ? arguments.folder : std::filesystem::absolute(arguments.folder).string();
+  const std::string path = ExportPath(arguments.folder);
   const Manifest manifest = FetchManifest(cluster, arguments.job);
-  bool finished = true;
-  if (manifest.format == kParquetName) {
-    finished = ExportFromHere(cluster, arguments, path);
-  } else {
-    ExportByWorkers(cluster, arguments, path);
+  const ExportOptions options{
+      .job = arguments.job,
+      .format = manifest.format,
+      .path = path,
+      .zstd = !arguments.compress.empty(),
+      .part = arguments.part ? std::optional(ParsePart(*arguments.part)) : std::nullopt};
+  bool finished = false;
+  {
+    ProgressBar bar;
+    finished = ExportJob(cluster, options, bar);
   }
   Report(arguments, finished ? "Exported" : "Other parts are still to come. Exported this part of",
          manifest, {{"job", arguments.job}, {"output", path}, {"finished", finished}});

@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 
+#include "app/cli/cluster_shuffle.h"
 #include "app/cli/commands.h"
 #include "app/cli/mix_files.h"
 #include "app/cli/mix_options.h"
@@ -32,6 +33,7 @@ struct Arguments {
   std::optional<std::string> memory;
   std::string compress;
   bool dry_run = false;
+  bool cluster = false;
   bool json = false;
 };
 
@@ -48,13 +50,18 @@ LocalShuffleResult ShuffleWithProgress(const Arguments& arguments) {
     options.seed = *arguments.seed;
   } else {
     options.seed = Hex(SecureRandomBytes(16));
-    if (!arguments.dry_run && arguments.mix_files.recipe.empty())
+    if (!arguments.dry_run && arguments.mix_files.recipe.empty() && !arguments.cluster)
       options.on_listed = [&](const Inputs&) {
         fmt::print(stderr, "Drew the seed {}\n", options.seed);
       };
   }
   ReadMixFiles(arguments.mix_files, options);
   ProgressBar bar;
+  if (arguments.cluster) {
+    const bool seed_is_drawn = !arguments.seed && arguments.mix_files.recipe.empty();
+    return arguments.dry_run ? PreviewOnCluster(options, bar)
+                             : ShuffleOnCluster(options, seed_is_drawn, bar);
+  }
   options.progress = [&](std::string_view phase, uint64_t done_bytes, uint64_t total_bytes) {
     bar.ShowBytes(phase, done_bytes, total_bytes);
   };
@@ -83,6 +90,11 @@ void PrintJson(const LocalShuffleResult& result, const std::string& output, doub
                               {"peak_rss_bytes", usage.peak_rss_bytes}};
   if (const uint64_t token_bytes = TokenBytesOf(result.plan.format()); token_bytes > 0) {
     json["tokens"] = result.plan.record_bytes() / token_bytes;
+  }
+  if (!result.knows_skipped) {
+    for (const char* field : {"blank_lines", "headers", "members", "remainder_bytes"}) {
+      json[fmt::format("{}_skipped", field)] = nullptr;
+    }
   }
   if (!result.sources.empty()) json.update(ReportOf(result));
   fmt::print("{}\n", json.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
@@ -146,10 +158,13 @@ void Run(const Arguments& arguments) {
 void AddShuffleCommand(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   LocalShuffleOptions& options = arguments->options;
-  CLI::App& command = *app.add_subcommand("shuffle", "Shuffle files on this machine");
+  CLI::App& command =
+      *app.add_subcommand("shuffle", "Shuffle files, on this machine or on a cluster");
   command.add_option("input", options.inputs, "Files, folders, globs, or - for standard input");
   command.add_option("-o,--output", options.output, "A folder that is missing or empty")
       ->required();
+  command.add_flag("--cluster", arguments->cluster,
+                   "Use the cluster of ESHUF_URL, whose workers must be able to write the output");
   command.add_option("--seed", arguments->seed, "Any text; by default a random one");
   command.add_option("--epoch", options.epoch, "Another epoch gives another order; by default 0")
       ->transform(WholeNumber(0, UINT64_MAX));

@@ -1,0 +1,131 @@
+#include "app/cli/shuffle_holdings.h"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "app/cli/api_command.h"
+#include "cluster/client/load/sources.h"
+#include "records/s3/location.h"
+#include "runtime/base/bytes.h"
+#include "runtime/base/crypto.h"
+
+namespace eshuf {
+namespace {
+
+using Json = nlohmann::json;
+
+std::string ShortHash(std::string_view text) { return Hex(Sha256(text).substr(0, 8)); }
+
+std::string OneSpelling(std::string_view output) {
+  const std::string path =
+      IsS3Url(output) ? std::string(output) : std::filesystem::weakly_canonical(output).string();
+  return path.substr(0, path.find_last_not_of('/') + 1);
+}
+
+// Tools such as `cp -p` and `rsync` set a file's modification time, but none sets its change time.
+std::string Identity(pb::InputFile file) {
+  if (file.stream()) return SecureRandomBytes(16);
+  std::string index = file.has_index() ? Identity(file.index()) : "";
+  file.clear_index();
+  struct stat status{};
+  if (!IsS3Url(file.path())) {
+    file.set_path(LastingPath(file.path()));
+    if (stat(file.path().c_str(), &status) != 0) throw SystemError(errno, file.path());
+  }
+  return Sha256(fmt::format("{}.{} {}", status.st_ctim.tv_sec, status.st_ctim.tv_nsec,
+                            file.SerializeAsString())) +
+         index;
+}
+
+}  // namespace
+
+ShuffleHoldings::ShuffleHoldings(Connection& cluster, std::string_view output)
+    : cluster_(&cluster), prefix_(fmt::format("shuffle-{}-", ShortHash(OneSpelling(output)))) {
+  Look();
+}
+
+std::string ShuffleHoldings::DatasetName(const Inputs& inputs) const {
+  std::string all = Sha256(inputs.format.SerializeAsString());
+  for (const pb::InputFile& file : inputs.files) all += Identity(file);
+  return prefix_ + ShortHash(all);
+}
+
+std::string ShuffleHoldings::RunName(const Json& request) const {
+  return prefix_ + ShortHash(request.dump());
+}
+
+Json ShuffleHoldings::Dataset(const std::string& name) const {
+  const auto found = datasets_.find(name);
+  return found == datasets_.end() ? Json() : found->second;
+}
+
+std::set<std::string> ShuffleHoldings::DatasetNames() const {
+  std::set<std::string> names;
+  for (const auto& [name, dataset] : datasets_) names.insert(name);
+  return names;
+}
+
+Json ShuffleHoldings::Job(const std::string& run) const {
+  const auto found =
+      std::ranges::find_if(jobs_, [&](const Json& job) { return job.at("run") == run; });
+  return found == jobs_.end() ? Json() : *found;
+}
+
+// The names of other teams' datasets begin with the team.
+void ShuffleHoldings::Look() {
+  datasets_.clear();
+  jobs_.clear();
+  const Json listing = cluster_->Run(cluster_->api().Get("/v1/datasets"));
+  for (const char* kind : {"datasets", "uploads"}) {
+    for (const Json& dataset : listing.at(kind)) {
+      if (TextAt(dataset, "name").starts_with(prefix_)) datasets_[dataset.at("name")] = dataset;
+    }
+  }
+  if (datasets_.empty()) return;
+  HttpRequest request{.method = "GET",
+                      .path = "/v1/jobs",
+                      .query = {{"team", datasets_.begin()->second.at("team")},
+                                {"limit", std::to_string(UINT32_MAX)}}};
+  const Json jobs = cluster_->Run(cluster_->api().SendForJson(std::move(request)));
+  for (const Json& job : jobs.at("jobs")) {
+    if (TextAt(job, "run").starts_with(prefix_)) jobs_.push_back(job);
+  }
+}
+
+// Another run of the same command may have been first.
+void ShuffleHoldings::Remove(const std::string& path) {
+  const Result<Json> removed = cluster_->Run(Try(cluster_->api().Delete(path)));
+  if (!removed.Is(ErrorKind::kNotFound)) removed.ThrowIfFailed();
+}
+
+void ShuffleHoldings::RemoveDatasetsBut(const std::set<std::string>& kept) {
+  Look();
+  const auto is_kept = [&](const std::string& name) { return kept.contains(name); };
+  for (const Json& job : jobs_) {
+    if (!std::ranges::all_of(job.at("datasets"), is_kept)) Remove("/v1/jobs/" + TextAt(job, "job"));
+  }
+  for (const auto& [name, dataset] : datasets_) {
+    if (!is_kept(name)) Remove("/v1/datasets/" + name);
+  }
+}
+
+void ShuffleHoldings::RemoveJobsBut(std::string_view kept_run) {
+  Look();
+  for (const Json& job : jobs_) {
+    if (job.at("run") != kept_run) Remove("/v1/jobs/" + TextAt(job, "job"));
+  }
+}
+
+std::string ShuffleHoldings::RemovalCommands() {
+  Look();
+  std::vector<std::string> commands;
+  commands.reserve(jobs_.size() + datasets_.size());
+  for (const Json& job : jobs_) commands.push_back("eshuf rm " + TextAt(job, "job"));
+  for (const auto& [name, dataset] : datasets_) commands.push_back("eshuf dataset rm " + name);
+  return fmt::to_string(fmt::join(commands, "; "));
+}
+
+}  // namespace eshuf
