@@ -12,6 +12,7 @@
 #include "runtime/base/bytes.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/error.h"
+#include "runtime/io/host.h"
 
 namespace eshuf {
 namespace {
@@ -39,11 +40,12 @@ uint64_t FrugalWindowBytes(WorkerMemory memory) {
   return std::clamp(memory.total_bytes / 128, 4 * kMiB, 8 * kMiB);
 }
 
-uint64_t UnitsAtOnce(WorkerMemory memory) {
+// A store that throttles holds a thread for each unit, and some threads must stay free.
+uint64_t UnitsAtOnce(WorkerMemory memory, uint64_t cores) {
   constexpr uint64_t kTlsBytes = 3 * kMiB / 2;
   constexpr uint64_t kCodingBytes = 3 * kMiB / 2;
   const uint64_t bytes_each = FrugalWindowBytes(memory) + kTlsBytes + kCodingBytes;
-  return std::clamp<uint64_t>(memory.HeapBytes() / bytes_each, 1, 16);
+  return std::clamp<uint64_t>(memory.HeapBytes() / bytes_each, 1, cores + (kSpareThreads / 2));
 }
 
 uint64_t WindowBytesMax(WorkerMemory memory) {

@@ -32,7 +32,7 @@ inline constexpr uint64_t kParquetWorkerBytesMin = 1'000'000'000;
 
 // The decoder's window with which a worker first tries a unit, and how many units it reads at once.
 uint64_t FrugalWindowBytes(WorkerMemory memory);
-uint64_t UnitsAtOnce(WorkerMemory memory);
+uint64_t UnitsAtOnce(WorkerMemory memory, uint64_t cores);
 
 // The largest zstd window that a worker can read, beside the largest record.
 uint64_t WindowBytesMax(WorkerMemory memory);

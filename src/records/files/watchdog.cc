@@ -1,14 +1,12 @@
 #include "records/files/watchdog.h"
 
 #include <mntent.h>
-#include <pthread.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 
 #include <algorithm>
 #include <array>
-#include <ctime>
 #include <exception>
 #include <list>
 #include <mutex>
@@ -16,6 +14,7 @@
 #include <set>
 #include <string_view>
 
+#include "records/files/call_thread.h"
 #include "records/files/posix_files.h"
 #include "records/s3/read_monitor.h"
 #include "runtime/base/bytes.h"
@@ -27,13 +26,6 @@ namespace {
 
 // With so many on one mount, the whole file system may hang.
 constexpr size_t kSilentFoldersSuspect = 3;
-constexpr size_t kStackBytes = 128 * kKiB;
-
-struct Call {
-  std::function<void()> work;
-  std::exception_ptr failure;
-  pthread_t thread{};
-};
 
 // With a slash at its end.
 std::string FolderOf(std::string_view path) {
@@ -70,35 +62,9 @@ void AskServerOf(const std::string& folder) {
   lstat(never_cached.c_str(), &status);
 }
 
-void Start(Call& call) {
-  const auto main = [](void* argument) -> void* {
-    Call& own = *static_cast<Call*>(argument);
-    try {
-      std::exchange(own.work, nullptr)();  // Closing what it owns may hang too.
-    } catch (...) {
-      own.failure = std::current_exception();
-    }
-    return nullptr;
-  };
-  pthread_attr_t attributes;
-  pthread_attr_init(&attributes);
-  pthread_attr_setstacksize(&attributes, kStackBytes);
-  const int code = pthread_create(&call.thread, &attributes, main, &call);
-  pthread_attr_destroy(&attributes);
-  if (code != 0) throw SystemError(code, "starting a thread");
-}
-
-// Second by second, so that a pause of this process, or a jump of the clock, counts for little.
-bool EndsWithinASecond(const Call& call) {
-  timespec limit{};
-  clock_gettime(CLOCK_REALTIME, &limit);
-  ++limit.tv_sec;
-  return pthread_timedjoin_np(call.thread, nullptr, &limit) == 0;
-}
-
 class HungCalls {
  public:
-  void Add(const std::string& path, std::unique_ptr<Call> call) {
+  void Add(const std::string& path, ThreadedCall call) {
     const std::string folder = FolderOf(path);
     const std::string mount = MountOf(folder);
     std::unique_lock lock(mutex_);
@@ -106,9 +72,8 @@ class HungCalls {
     const std::optional<std::string> around = AroundSilent(mount, kSilentFoldersSuspect);
     if (!around || IsAllClosed(*around, mount)) return;
     lock.unlock();
-    auto probe = std::make_unique<Call>([all = *around] { AskServerOf(all); });
-    Start(*probe);
-    if (EndsWithinASecond(*probe)) return;
+    ThreadedCall probe([all = *around] { AskServerOf(all); });
+    if (probe.EndsWithin(1s)) return;
     lock.lock();
     calls_.push_back(
         {.folder = *around, .mount = mount, .is_probe = true, .call = std::move(probe)});
@@ -116,8 +81,7 @@ class HungCalls {
 
   void RefuseNear(const std::string& path) {
     const std::scoped_lock lock(mutex_);
-    calls_.remove_if(
-        [](Hung& hung) { return pthread_tryjoin_np(hung.call->thread, nullptr) == 0; });
+    calls_.remove_if([](const Hung& hung) { return hung.call.EndsWithin(0s); });
     if (calls_.empty()) return;
     const std::string folder = FolderOf(path);
     if (std::ranges::count(calls_, folder, &Hung::folder) > 0 ||
@@ -131,7 +95,7 @@ class HungCalls {
     std::string folder;
     std::string mount;
     bool is_probe = false;  // It asks the file system itself, and so speaks for all in the folder.
-    std::unique_ptr<Call> call;
+    ThreadedCall call;
   };
 
   // The deepest folder that holds all silent ones of the mount, if they are at least so many.
@@ -164,10 +128,10 @@ HungCalls& AllHungCalls() {
 }
 
 void Run(const std::string& path, std::chrono::seconds patience, std::function<void()> work) {
-  auto call = std::make_unique<Call>(std::move(work));
-  Start(*call);
+  ThreadedCall call(std::move(work));
   try {
-    for (std::chrono::seconds waited = 1s; !EndsWithinASecond(*call); ++waited) {
+    // Second by second, so that a pause of this process counts for little.
+    for (std::chrono::seconds waited = 1s; !call.EndsWithin(1s); ++waited) {
       if (waited >= patience) {
         throw Error(ErrorKind::kUnavailable, "{}: its file system has not answered for {} s", path,
                     patience.count());
@@ -178,7 +142,7 @@ void Run(const std::string& path, std::chrono::seconds patience, std::function<v
     AllHungCalls().Add(path, std::move(call));
     throw;
   }
-  if (call->failure) std::rethrow_exception(call->failure);
+  call.ThrowIfFailed();
 }
 
 }  // namespace

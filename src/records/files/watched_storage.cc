@@ -17,10 +17,13 @@
 namespace eshuf {
 namespace {
 
-// Each step takes a new thread. Only a large worker writes much at once, and so gets a large
-// buffer.
+// Each step is handed to another thread. Only a large worker writes much at once, and so gets a
+// large buffer.
 constexpr size_t kReadStepBytes = 256 * kKiB;
 constexpr size_t kWriteStepBytes = kMiB;
+
+// The kernel reads about so much ahead anyway.
+constexpr size_t kSmallFileBytes = 128 * kKiB;
 
 // An open file. A call that is left behind keeps it, and its buffer: the caller's is long gone.
 template <typename File>
@@ -84,6 +87,27 @@ class WatchedReader final : public FileReader {
   Watched<FileReader> file_;
 };
 
+// One call opens, reads, checks and closes the file, where WatchedReader would make five.
+class SmallFileReader final : public FileReader {
+ public:
+  explicit SmallFileReader(const pb::InputFile& file)
+      : content_(AskWatched(file.path(), kFileCallPatience, [file] {
+          const std::unique_ptr<FileReader> reader = LocalStorage().Open(file);
+          std::string content(file.size(), '\0');
+          content.resize(reader->Read(0, content));
+          reader->CheckUnchanged();
+          return content;
+        })) {}
+
+  size_t Read(uint64_t offset, std::span<char> bytes) override {
+    return offset < content_.size() ? content_.copy(bytes.data(), bytes.size(), offset) : 0;
+  }
+  void CheckUnchanged() override {}
+
+ private:
+  std::string content_;
+};
+
 class WatchedWriter final : public FileWriter {
  public:
   explicit WatchedWriter(const std::string& path)
@@ -121,6 +145,9 @@ class WatchedLocal final : public Storage {
     return AskWatched(path, kFileCallPatience, [path] { return LocalStorage().Stat(path); });
   }
   std::unique_ptr<FileReader> Open(const pb::InputFile& file) override {
+    if (!file.stream() && file.size() <= kSmallFileBytes) {
+      return std::make_unique<SmallFileReader>(file);
+    }
     return std::make_unique<WatchedReader>(file);
   }
   std::vector<std::string> Names(const std::string& folder) override {

@@ -96,7 +96,9 @@ class FileLoader : public UnitLoader {
 
   Task<> Load(std::vector<size_t> units) override {
     const size_t workers = std::max(session_->grant().workers().size(), 1);
-    const size_t each = std::max(UnitsAtOnce(session_->memory()), kUnitsPerWorkerMin);
+    size_t each = kUnitsPerWorkerMin;
+    for (const pb::UploadGrant::Worker& worker : session_->grant().workers())
+      each = std::max<size_t>(each, worker.units_at_once());
     const size_t calls_max = sysconf(_SC_OPEN_MAX) / 4;  // Each has a connection.
     copies_ =
         std::make_unique<Semaphore>(std::max(std::min(4 * workers, calls_max), kCopiesAtOnceMin));

@@ -30,30 +30,40 @@ ReadLimits Frugal(const pb::Format& format, ReadLimits limits, WorkerMemory own)
   return limits;
 }
 
-Task<> ReadWithin(WorkerContext& worker, const pb::Format& format, ReadLimits limits,
-                  const std::function<Task<>(UnitOpener)>& read) {
-  const bool is_helped = IsParquet(format);
-  const bool has_long_window =
-      !is_helped && limits.decoder_bytes_max > FrugalWindowBytes(worker.memory);
-  const size_t decoder_bytes =
-      has_long_window ? RoundUp(limits.decoder_bytes_max + kDecoderSpareBytes, 64) : 0;
-  const size_t helper_bytes = is_helped ? RowsHelperBytes(limits) : 0;
-  const size_t bytes = decoder_bytes + limits.BufferBytes() + helper_bytes;
-  // Large jobs leave the top of the pool free, and may be waiting for what is read here.
-  const MemoryPool::Grant room =
-      co_await (bytes <= worker.work.capacity() / 8 ? worker.work.TakeFromTop(bytes)
-                                                    : worker.work.Take(bytes));
-  limits.decoder_room = room.bytes().first(decoder_bytes);
-  const std::span<char> buffer = room.bytes().subspan(decoder_bytes, limits.BufferBytes());
+using Read = std::function<Task<>(UnitOpener)>;
+
+Task<> ReadWith(Host& host, const Read& read,
+                std::function<std::unique_ptr<UnitReader>(const pb::InputUnit&)> make) {
   std::unique_ptr<UnitReader> reader;
   const UnitOpener open = [&](const pb::InputUnit& unit) -> UnitReader& {
-    if (reader) return *reader;
-    ReturnPages(room.bytes().last(helper_bytes));
-    reader = (is_helped ? StartRowsHelper : UnitReader::Open)(format, unit, limits, buffer);
+    if (!reader) reader = make(unit);
     return *reader;
   };
   const Result<> done = co_await Try(read(open));
-  if (reader) co_await worker.host.Offload([&] { reader.reset(); });
+  if (reader) co_await host.Offload([&] { reader.reset(); });
+  done.ThrowIfFailed();
+}
+
+Task<> ReadHere(WorkerContext& worker, const pb::Format& format, ReadLimits limits,
+                const Read& read) {
+  const bool has_long_window = limits.decoder_bytes_max > FrugalWindowBytes(worker.memory);
+  const size_t decoder_bytes =
+      has_long_window ? RoundUp(limits.decoder_bytes_max + kDecoderSpareBytes, 64) : 0;
+  const MemoryPool::Grant room =
+      co_await TakeRoomToRead(worker.work, decoder_bytes + limits.BufferBytes());
+  limits.decoder_room = room.bytes().first(decoder_bytes);
+  const auto make = [&](const pb::InputUnit& unit) {
+    return UnitReader::Open(format, unit, limits, room.bytes().subspan(decoder_bytes));
+  };
+  co_await ReadWith(worker.host, read, make);
+}
+
+Task<> ReadByHelper(Host& host, RowsHelpers& helpers, const pb::Format& format, ReadLimits limits,
+                    const Read& read) {
+  std::unique_ptr<RowsHelpers::Lease> lease = co_await helpers.Take(limits);
+  const auto make = [&](const pb::InputUnit& unit) { return lease->helper.Open(format, unit); };
+  const Result<> done = co_await Try(ReadWith(host, read, make));
+  co_await helpers.GiveBack(std::move(lease));
   done.ThrowIfFailed();
 }
 
@@ -68,8 +78,14 @@ Task<> NoteWindow(Task<> read, uint64_t& window_bytes) {
 
 }  // namespace
 
-Task<> WithRoomToRead(WorkerContext& worker, const pb::Format& format, WorkerMemory smallest,
-                      std::function<Task<>(UnitOpener)> read, size_t batch_bytes_max) {
+// Large jobs leave the top of the pool free, and may be waiting for what is read here.
+Task<MemoryPool::Grant> TakeRoomToRead(MemoryPool& pool, size_t bytes) {
+  return bytes <= pool.capacity() / 8 ? pool.TakeFromTop(bytes) : pool.Take(bytes);
+}
+
+Task<> WithRoomToRead(WorkerContext& worker, RowsHelpers& helpers, const pb::Format& format,
+                      WorkerMemory smallest, std::function<Task<>(UnitOpener)> read,
+                      size_t batch_bytes_max) {
   if (IsParquet(format) && smallest.total_bytes < kParquetWorkerBytesMin) {
     throw Error(ErrorKind::kNotFound, "workers read Parquet only with a --memory of {} or more",
                 FormatSize(kParquetWorkerBytesMin));
@@ -79,10 +95,12 @@ Task<> WithRoomToRead(WorkerContext& worker, const pb::Format& format, WorkerMem
   limits.batch_bytes = ample.batch_bytes = std::min(ample.batch_bytes, batch_bytes_max);
   for (bool is_frugal = true;;) {
     uint64_t window_bytes = 0;
-    const std::function<Task<>(UnitOpener)> noting = [&](UnitOpener open) {
+    const Read noting = [&](UnitOpener open) {
       return NoteWindow(read(std::move(open)), window_bytes);
     };
-    const Result<> done = co_await Try(ReadWithin(worker, format, limits, noting));
+    Task<> attempt = IsParquet(format) ? ReadByHelper(worker.host, helpers, format, limits, noting)
+                                       : ReadHere(worker, format, limits, noting);
+    const Result<> done = co_await Try(std::move(attempt));
     const bool refused = done.Is(ErrorKind::kInvalid) || done.Is(ErrorKind::kNotFound);
     if (window_bytes != 0 && limits.decoder_bytes_max < ample.decoder_bytes_max) {
       limits.decoder_bytes_max = std::min(

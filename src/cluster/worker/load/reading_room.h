@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "cluster/worker/context.h"
+#include "cluster/worker/load/rows_helpers.h"
 #include "records/input/input.h"
 #include "runtime/base/task.h"
 
@@ -17,10 +18,13 @@ namespace eshuf {
 // It opens the unit, or returns the reader that it has opened before. It blocks.
 using UnitOpener = std::function<UnitReader&(const pb::InputUnit&)>;
 
+Task<MemoryPool::Grant> TakeRoomToRead(MemoryPool& pool, size_t bytes);
+
 // Calls `read`, and again if the input was refused and more memory may help. The batches are the
 // same each time, and are blocks for workers of the `smallest` memory unless those pass
 // `batch_bytes_max`.
-Task<> WithRoomToRead(WorkerContext& worker, const pb::Format& format, WorkerMemory smallest,
-                      std::function<Task<>(UnitOpener)> read, size_t batch_bytes_max = SIZE_MAX);
+Task<> WithRoomToRead(WorkerContext& worker, RowsHelpers& helpers, const pb::Format& format,
+                      WorkerMemory smallest, std::function<Task<>(UnitOpener)> read,
+                      size_t batch_bytes_max = SIZE_MAX);
 
 }  // namespace eshuf

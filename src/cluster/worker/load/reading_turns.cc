@@ -34,12 +34,29 @@ bool Covers(const pb::SignedRoots& present, const pb::SignedRoots& earlier) {
 
 }  // namespace
 
-// A store that throttles holds a thread for each unit, and some must stay free.
 ReadingTurns::ReadingTurns(WorkerContext& worker)
     : host_(&worker.host),
-      count_(std::min<uint64_t>(UnitsAtOnce(worker.memory), host_->cores() + (kSpareThreads / 2))),
+      count_(UnitsAtOnce(worker.memory, host_->cores())),
       turns_(count_),
+      helpers_(worker),
       roots_(worker.host, std::bind_front(AskForRoots, std::ref(worker.coordinators))) {}
+
+Task<std::shared_ptr<void>> ReadingTurns::Take() {
+  ++waiting_;
+  Semaphore::Permit permit = co_await turns_.Acquire();
+  --waiting_;
+  ++taken_;
+  co_return std::shared_ptr<void>(this, [permit = std::move(permit)](ReadingTurns* turns) mutable {
+    --turns->taken_;
+    permit.reset();
+  });
+}
+
+// One more than the cores, since a unit's reader waits for its coders part of the time.
+Task<std::shared_ptr<void>> ReadingTurns::TakeIfSpare() {
+  if (waiting_ > 0 || taken_ >= std::min<size_t>(count_, host_->cores() + 1)) co_return nullptr;
+  co_return co_await Take();
+}
 
 std::shared_ptr<ReadingTurns::Lane> ReadingTurns::LaneFor(const std::string& team,
                                                           const std::string& path) {
@@ -73,10 +90,8 @@ Task<> UnitReading::Run(Read read, bool takes_turns) {
 Task<> UnitReading::InTurn(const Read& read) {
   const Semaphore::Permit place = co_await lane_->places.Acquire();
   ++lane_->waiting;
-  ++turns_->waiting_;
-  const Semaphore::Permit turn = co_await turns_->turns_.Acquire();
+  const std::shared_ptr<void> turn = co_await turns_->Take();
   --lane_->waiting;
-  --turns_->waiting_;
   TaskGroup watching(*host_);
   watching.Spawn(GiveWayIfHeldUp());
   co_await Attempt(read);

@@ -16,6 +16,7 @@
 #include "cluster/protocol/load_messages.pb.h"
 #include "cluster/protocol/recent_roots.h"
 #include "cluster/worker/context.h"
+#include "cluster/worker/load/rows_helpers.h"
 #include "runtime/base/signal.h"
 #include "runtime/base/task.h"
 
@@ -24,6 +25,12 @@ namespace eshuf {
 class ReadingTurns {
  public:
   explicit ReadingTurns(WorkerContext& worker);
+
+  // A turn for work that a unit does beside its reading. Null unless a core is idle, and no unit
+  // waits.
+  Task<std::shared_ptr<void>> TakeIfSpare();
+
+  [[nodiscard]] RowsHelpers& helpers() { return helpers_; }
 
  private:
   friend class UnitReading;
@@ -37,12 +44,15 @@ class ReadingTurns {
     size_t waiting = 0;  // For a turn.
   };
 
+  Task<std::shared_ptr<void>> Take();
   std::shared_ptr<Lane> LaneFor(const std::string& team, const std::string& path);
 
   Host* host_;
   size_t count_;
   Semaphore turns_;
+  size_t taken_ = 0;
   size_t waiting_ = 0;
+  RowsHelpers helpers_;
   std::map<std::pair<std::string, std::string>, std::weak_ptr<Lane>> lanes_;
   RecentRoots roots_;
 };

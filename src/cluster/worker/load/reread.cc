@@ -32,6 +32,7 @@ class UnitReread {
       : worker_(&worker),
         request_(&request),
         steps_(&steps),
+        helpers_(&turns.helpers()),
         reading_(turns, request.roots(), first_path(), steps.stopped()) {}
 
   Task<> Run() { return reading_.Run(std::bind_front(&UnitReread::ReadAndJudge, this)); }
@@ -72,7 +73,7 @@ class UnitReread {
   }
 
   Task<> ReadAs(const pb::Format& format) {
-    return WithRoomToRead(*worker_, format, worker_->memory,
+    return WithRoomToRead(*worker_, *helpers_, format, worker_->memory,
                           std::bind_front(&UnitReread::MakeTheRest, this), kBatchBytes);
   }
 
@@ -124,6 +125,7 @@ class UnitReread {
   WorkerContext* worker_;
   const pb::RereadUnit* request_;
   Steps<pb::RereadStep>* steps_;
+  RowsHelpers* helpers_;
   UnitReading reading_;
   const pb::SignedRoots* roots_ = nullptr;  // Of the present turn.
   int made_ = 0;

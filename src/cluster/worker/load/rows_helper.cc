@@ -77,30 +77,27 @@ pid_t Spawn(int socket) {
 
 class HelpedReader final : public UnitReader {
  public:
-  HelpedReader(const pb::RowsWanted& wanted, std::span<char> buffer, std::array<int, 2> sockets)
+  HelpedReader(const pb::RowsWanted& wanted, std::span<char> buffer, int socket, bool& has_ended)
       : path_(GivenPath(wanted.unit().extents(0).file())),
         buffer_(buffer),
-        socket_(sockets[0], "a socket"),
-        helper_(Spawn(Descriptor(sockets[1], "a socket").get())) {
-    SendMessage(socket_.get(), wanted);  // If that fails, so does Next.
-  }
-  ~HelpedReader() override {
-    kill(helper_, SIGKILL);
-    while (waitpid(helper_, nullptr, 0) < 0 && errno == EINTR) {
-    }
+        socket_(socket),
+        has_ended_(&has_ended) {
+    SendMessage(socket_, wanted);  // If that fails, so does Next.
   }
 
   std::optional<RecordBatch> Next() override {
+    if (*has_ended_) return std::nullopt;
     pb::RowsBatch told;
     do {
-      Require(ReceiveMessage(socket_.get(), told));
+      Require(ReceiveMessage(socket_, told));
       ReadMonitor::Tell(std::chrono::milliseconds(told.waited_ms()));
     } while (told.has_waited_ms());
     if (told.failure_kind() != 0) {
       throw Error(static_cast<ErrorKind>(told.failure_kind()), "{}", told.failure());
     }
     file_bytes_read_ = told.file_bytes_read();
-    if (told.origins().empty()) return std::nullopt;
+    *has_ended_ = told.origins().empty();
+    if (*has_ended_) return std::nullopt;
     RecordBatch batch;
     size_t records = 0;
     for (const pb::RowsBatch::Origin& origin : told.origins()) {
@@ -110,8 +107,8 @@ class HelpedReader final : public UnitReader {
     std::span<char> rest = buffer_;
     batch.sizes = Carve<uint32_t>(rest, records);
     Require(told.bytes() <= rest.size() &&
-            Receive(socket_.get(), buffer_.first(batch.sizes.size_bytes())) &&
-            Receive(socket_.get(), rest.first(told.bytes())));
+            Receive(socket_, buffer_.first(batch.sizes.size_bytes())) &&
+            Receive(socket_, rest.first(told.bytes())));
     batch.bytes = View(rest.first(told.bytes()));
     return batch;
   }
@@ -129,24 +126,25 @@ class HelpedReader final : public UnitReader {
 
   std::string path_;
   std::span<char> buffer_;
-  Descriptor socket_;
-  pid_t helper_;
+  int socket_;
+  bool* has_ended_;
   uint64_t file_bytes_read_ = 0;
 };
 
+ReadLimits LimitsOf(const pb::RowsWanted& wanted) {
+  return {.batch_bytes = wanted.batch_bytes(),
+          .record_bytes_max = wanted.record_bytes_max(),
+          .decoder_bytes_max = wanted.decoder_bytes_max()};
+}
+
 // Returns the last message.
-pb::RowsBatch SendRows(const pb::RowsWanted& wanted) {
-  const ReadLimits limits{.batch_bytes = wanted.batch_bytes(),
-                          .record_bytes_max = wanted.record_bytes_max(),
-                          .decoder_bytes_max = wanted.decoder_bytes_max()};
-  LimitOwnMemory(RowsHelperBytes(limits));
+pb::RowsBatch SendRows(const pb::RowsWanted& wanted, std::span<char> buffer) {
   const ReadMonitor monitor([](Duration held_up) {
     pb::RowsBatch told;
     told.set_waited_ms(held_up / 1ms);
     SendMessage(STDIN_FILENO, told);
   });
-  const Pages buffer(limits.BufferBytes());
-  const auto reader = UnitReader::Open(wanted.format(), wanted.unit(), limits, buffer.bytes());
+  const auto reader = UnitReader::Open(wanted.format(), wanted.unit(), LimitsOf(wanted), buffer);
   while (true) {
     const std::optional<RecordBatch> batch = reader->Next();
     pb::RowsBatch told;
@@ -165,26 +163,60 @@ pb::RowsBatch SendRows(const pb::RowsWanted& wanted) {
   }
 }
 
+pb::RowsBatch SendRowsOrFailure(const pb::RowsWanted& wanted, std::span<char> buffer) {
+  const auto failure = [](ErrorKind kind, std::string cause) {
+    pb::RowsBatch last;
+    last.set_failure_kind(static_cast<uint32_t>(kind));
+    last.set_failure(std::move(cause));
+    return last;
+  };
+  try {
+    return SendRows(wanted, buffer);
+  } catch (const WindowTooLarge& error) {
+    return failure(ErrorKind::kExhausted, error.what());
+  } catch (const Error& error) {
+    return failure(error.kind(), error.what());
+  } catch (const std::exception& error) {
+    return failure(ErrorKind::kExhausted,
+                   fmt::format("{}: {}", GivenPath(wanted.unit().extents(0).file()), error.what()));
+  }
+}
+
 }  // namespace
 
 uint64_t RowsHelperBytes(const ReadLimits& limits) {
   return kHelperProgramBytes + limits.BufferBytes() + (limits.decoder_bytes_max * 5 / 4);
 }
 
-std::unique_ptr<UnitReader> StartRowsHelper(const pb::Format& format, const pb::InputUnit& unit,
-                                            const ReadLimits& limits, std::span<char> buffer) {
+std::unique_ptr<UnitReader> RowsHelper::Open(const pb::Format& format, const pb::InputUnit& unit) {
   if (unit.extents().empty()) throw Error(ErrorKind::kInvalid, "a unit has some file");
   pb::RowsWanted wanted;
   *wanted.mutable_format() = format;
   *wanted.mutable_unit() = unit;
-  wanted.set_batch_bytes(limits.batch_bytes);
-  wanted.set_record_bytes_max(limits.record_bytes_max);
-  wanted.set_decoder_bytes_max(limits.decoder_bytes_max);
-  std::array<int, 2> sockets{};
-  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
-    throw SystemError(errno, "starting eshuf-arrow");
+  wanted.set_batch_bytes(limits_.batch_bytes);
+  wanted.set_record_bytes_max(limits_.record_bytes_max);
+  wanted.set_decoder_bytes_max(limits_.decoder_bytes_max);
+  CHECK(is_ready_ == socket_.has_value());
+  is_ready_ = false;
+  if (!socket_) {
+    ReturnPages(room_.subspan(limits_.BufferBytes()));
+    std::array<int, 2> sockets{};
+    if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
+      throw SystemError(errno, "starting eshuf-arrow");
+    }
+    socket_.emplace(sockets[0], "a socket");
+    process_ = Spawn(Descriptor(sockets[1], "a socket").get());
   }
-  return std::make_unique<HelpedReader>(wanted, buffer, sockets);
+  return std::make_unique<HelpedReader>(wanted, room_.first(limits_.BufferBytes()), socket_->get(),
+                                        is_ready_);
+}
+
+void RowsHelper::Stop() {
+  if (process_ == 0) return;
+  kill(process_, SIGKILL);
+  while (waitpid(process_, nullptr, 0) < 0 && errno == EINTR) {
+  }
+  process_ = 0;
 }
 
 void RunRowsHelper() {
@@ -194,22 +226,12 @@ void RunRowsHelper() {
   if (!ReceiveMessage(STDIN_FILENO, wanted) || wanted.unit().extents().empty()) {
     throw Error(ErrorKind::kInvalid, "only workers use this command");
   }
-  pb::RowsBatch last;
-  const auto fail = [&last](ErrorKind kind, std::string cause) {
-    last.set_failure_kind(static_cast<uint32_t>(kind));
-    last.set_failure(std::move(cause));
-  };
-  try {
-    last = SendRows(wanted);
-  } catch (const WindowTooLarge& error) {
-    fail(ErrorKind::kExhausted, error.what());
-  } catch (const Error& error) {
-    fail(error.kind(), error.what());
-  } catch (const std::exception& error) {
-    fail(ErrorKind::kExhausted,
-         fmt::format("{}: {}", GivenPath(wanted.unit().extents(0).file()), error.what()));
+  const ReadLimits limits = LimitsOf(wanted);  // The same for all units of one process.
+  LimitOwnMemory(RowsHelperBytes(limits));
+  const Pages buffer(limits.BufferBytes());
+  while (SendMessage(STDIN_FILENO, SendRowsOrFailure(wanted, buffer.bytes())) &&
+         ReceiveMessage(STDIN_FILENO, wanted)) {
   }
-  SendMessage(STDIN_FILENO, last);
 }
 
 }  // namespace eshuf

@@ -1,13 +1,16 @@
-// A worker has Parquet read by a process of its own, which lasts for one unit. So Apache Arrow
-// costs nothing until it is needed, and a file that crashes it or wants too much memory harms no
-// worker.
+// A worker has Parquet read by a process of its own. So Apache Arrow costs nothing until it is
+// needed, and a file that crashes it or wants too much memory harms no worker.
 #pragma once
+
+#include <sys/types.h>
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "records/input/input.h"
+#include "runtime/io/descriptor.h"
 
 namespace eshuf {
 
@@ -16,9 +19,31 @@ inline constexpr const char* kRowsHelperCommand = "read-rows";
 // The most memory that the helper may take.
 uint64_t RowsHelperBytes(const ReadLimits& limits);
 
-// As UnitReader::Open. Destroying the reader blocks too.
-std::unique_ptr<UnitReader> StartRowsHelper(const pb::Format& format, const pb::InputUnit& unit,
-                                            const ReadLimits& limits, std::span<char> buffer);
+// The worker's side of one such process, which reads one unit after another. Calls block.
+class RowsHelper {
+ public:
+  // `room` has limits.BufferBytes() for batches, and then RowsHelperBytes, which stay untouched.
+  RowsHelper(const ReadLimits& limits, std::span<char> room) : limits_(limits), room_(room) {}
+  RowsHelper(const RowsHelper&) = delete;
+  RowsHelper& operator=(const RowsHelper&) = delete;
+  ~RowsHelper() { Stop(); }
+
+  // As UnitReader::Open. The first call starts the process. A later one needs `is_ready`.
+  std::unique_ptr<UnitReader> Open(const pb::Format& format, const pb::InputUnit& unit);
+
+  void Stop();
+
+  // Whether the process has read its last unit to the end without a failure.
+  [[nodiscard]] bool is_ready() const { return is_ready_; }
+  [[nodiscard]] const ReadLimits& limits() const { return limits_; }
+
+ private:
+  ReadLimits limits_;
+  std::span<char> room_;
+  std::optional<Descriptor> socket_;
+  pid_t process_ = 0;
+  bool is_ready_ = false;
+};
 
 // The helper's own side.
 void RunRowsHelper();

@@ -1,6 +1,7 @@
 #include "cluster/worker/load/unit.h"
 
 #include <algorithm>
+#include <exception>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -31,7 +32,14 @@ void CheckReadable(const pb::InputFile& file, bool in_place) {
   }
 }
 
-// Blocks, so it runs through Host::Offload.
+// A batch that has been read, and the step that will tell of its block.
+struct Piece {
+  pb::UnitStep step;
+  std::optional<RecordBatch> batch;  // None if the step has nothing to be kept.
+  uint64_t index = 0;                // Of the batch in its unit.
+};
+
+// Its calls block, so they run through Host::Offload. Only Keep may run beside the others.
 class UnitCutter {
  public:
   UnitCutter(WorkerContext& worker, const pb::LoadUnit& request, std::string dictionary)
@@ -57,42 +65,50 @@ class UnitCutter {
     });
   }
 
+  [[nodiscard]] bool stores() const { return request_->keep() == pb::LoadUnit::STORED; }
+
   // Frees what a unit may take only during its turn.
   void Rest() { dictionary_.reset(); }
 
-  pb::UnitStep Next(const UnitOpener& open) {
-    std::optional<pb::UnitStep> step;
-    if (note_ && batches_kept_ == 0) step = note_->Recall();
-    if (!step) step = Cut(open);
-    for (pb::LoadedBlock& loaded : *step->mutable_found()->mutable_blocks()) Sign(loaded);
-    return *std::move(step);
+  Piece Read(const UnitOpener& open) {
+    Piece piece;
+    if (auto all =
+            note_ && batches_kept_ == 0 && batches_read_ == 0 ? note_->Recall() : std::nullopt) {
+      piece.step = *std::move(all);
+      for (pb::LoadedBlock& loaded : *piece.step.mutable_found()->mutable_blocks()) Sign(loaded);
+      return piece;
+    }
+    Reading([&] { piece.batch = open(unit_).Next(); });
+    piece.index = batches_read_++;
+    if (piece.batch && piece.index < batches_kept_) return {};
+    *piece.step.mutable_counts() = CountsOf(open(unit_));
+    piece.step.set_last(!piece.batch);
+    return piece;
+  }
+
+  void Keep(Piece& piece) const {
+    RecordBatch& batch = piece.batch.value();
+    pb::LoadedBlock& loaded = *piece.step.mutable_found()->add_blocks();
+    *loaded.mutable_block() = MakeBlock(batch, piece.index);
+    Sign(loaded);
+    for (RecordBatch::Origin& origin : batch.origins) {
+      pb::InputFile& file = *origin.extent.mutable_file();
+      if (!file.given_path().empty()) file.set_path(file.given_path());
+    }
+    CountRecords(*piece.step.mutable_found(), batch);
+    *piece.step.mutable_keys() = KeysOf(request_->format(), batch);
+  }
+
+  // For each piece, in order, once it is kept. This blocks only for the last.
+  void Conclude(const Piece& piece) {
+    if (piece.batch) ++batches_kept_;
+    const bool was_recalled = !piece.batch && !piece.step.found().blocks().empty();
+    if (note_ && !was_recalled) note_->Add(piece.step);
   }
 
  private:
-  pb::UnitStep Cut(const UnitOpener& open) {
-    pb::UnitStep step;
-    std::optional<RecordBatch> batch;
-    Reading([&] { batch = open(unit_).Next(); });
-    if (batch && batches_read_++ < batches_kept_) return step;
-    if (batch) {
-      *step.mutable_found()->add_blocks()->mutable_block() = Keep(*batch);
-      ++batches_kept_;
-      for (RecordBatch::Origin& origin : batch->origins) {
-        pb::InputFile& file = *origin.extent.mutable_file();
-        if (!file.given_path().empty()) file.set_path(file.given_path());
-      }
-      CountRecords(*step.mutable_found(), *batch);
-      *step.mutable_keys() = KeysOf(request_->format(), *batch);
-    } else {
-      step.set_last(true);
-    }
-    *step.mutable_counts() = CountsOf(open(unit_));
-    if (note_) note_->Add(step);
-    return step;
-  }
-
   // Given the block with its records as they are, leaves it as it was stored.
-  void Store(const RecordBatch& batch, pb::Block& block) {
+  void Store(const RecordBatch& batch, uint64_t index, pb::Block& block) const {
     RequireRoomToLoad(*worker_, block.blob().size());
     BlobWriter writer(worker_->blobs, OwnerId(request_->upload()), std::string(kBlockNamePrefix));
     if (dictionary_) {
@@ -103,12 +119,12 @@ class UnitCutter {
       writer.Append(batch.bytes);
       writer.Append(BytesOf(batch.sizes));
     }
-    NameBlock(block, OwnerId(request_->upload()), request_->label(), batches_kept_);
+    NameBlock(block, OwnerId(request_->upload()), request_->label(), index);
     writer.Rename(block.blob().name());
     writer.Commit();
   }
 
-  pb::Block Keep(const RecordBatch& batch) {
+  [[nodiscard]] pb::Block MakeBlock(const RecordBatch& batch, uint64_t index) const {
     pb::Block block = DescribeBlock(batch);
     if (request_->keep() == pb::LoadUnit::IN_PLACE) {
       block.mutable_blob()->set_crc(PlainBlobCrc(batch));
@@ -116,7 +132,7 @@ class UnitCutter {
         *block.mutable_in_place()->add_extents() = origin.extent;
       }
     } else if (request_->keep() == pb::LoadUnit::STORED) {
-      Store(batch, block);
+      Store(batch, index, block);
     }
     return block;
   }
@@ -142,17 +158,112 @@ class UnitCutter {
   uint64_t batches_kept_ = 0;
 };
 
-Task<> CutSteps(UnitReading& reading, const pb::SignedRoots& roots, UnitCutter& cutter,
-                Steps<pb::UnitStep>& steps, const OnStored& on_stored, UnitOpener open) {
-  const std::shared_ptr<void> turn(&cutter, std::mem_fn(&UnitCutter::Rest));
-  co_await reading.Offload([&] { cutter.Rewind(roots); });
-  for (pb::UnitStep step; !step.last(); steps.Add(step)) {
-    co_await reading.Offload([&] { step = cutter.Next(open); });
-    for (const pb::LoadedBlock& loaded : step.found().blocks()) {
-      if (!loaded.block().blob().holders().empty()) on_stored(loaded.block());
+void MoveInto(std::span<char> room, RecordBatch& batch) {
+  const std::span<uint32_t> sizes = Carve<uint32_t>(room, batch.sizes.size());
+  std::ranges::copy(batch.sizes, sizes.begin());
+  batch.sizes = sizes;
+  batch.bytes = {room.data(), batch.bytes.copy(room.data(), room.size())};
+}
+
+// Reads the unit, and has its batches kept. A compressed file can be decoded by only one thread, so
+// while cores and memory are idle, other threads code and store copies of its batches. Steps are
+// reported in order all the same.
+class UnitPass {
+ public:
+  UnitPass(WorkerContext& worker, ReadingTurns& turns, UnitReading& reading, UnitCutter& cutter,
+           std::function<void(const pb::UnitStep&)> report)
+      : worker_(&worker),
+        turns_(&turns),
+        reading_(&reading),
+        cutter_(&cutter),
+        report_(std::move(report)) {}
+
+  Task<> Run(const pb::SignedRoots& roots, UnitOpener open) {
+    const std::shared_ptr<void> turn(cutter_, std::mem_fn(&UnitCutter::Rest));
+    co_await reading_->Offload([&] { cutter_->Rewind(roots); });
+    TaskGroup coders(worker_->host);
+    std::exception_ptr read_failure;
+    Piece last;
+    try {
+      last = co_await ReadAll(open, coders);
+    } catch (...) {
+      read_failure = std::current_exception();
+    }
+    co_await coders.Join();
+    if (failure_) std::rethrow_exception(std::exchange(failure_, nullptr));
+    if (read_failure) std::rethrow_exception(read_failure);
+    co_await worker_->host.Offload([&] { cutter_->Conclude(last); });
+    report_(last.step);
+  }
+
+ private:
+  struct Spare {
+    std::shared_ptr<void> turn;
+    MemoryPool::Grant room;
+  };
+
+  // Returns the last piece, unless a coder has failed.
+  Task<Piece> ReadAll(const UnitOpener& open, TaskGroup& coders) {
+    while (true) {
+      Piece piece;
+      co_await reading_->Offload([&] { piece = cutter_->Read(open); });
+      if (piece.step.last() || failure_) co_return piece;
+      if (!piece.batch) continue;
+      RecordBatch& batch = *piece.batch;
+      std::optional<Spare> spare = co_await AwaitSpare(batch);
+      if (spare) {
+        co_await worker_->host.Offload([&, room = spare->room.bytes()] { MoveInto(room, batch); });
+        coders.Spawn(Keep(std::move(piece), begun_++, std::move(spare)));
+      } else {
+        co_await Keep(std::move(piece), begun_++, std::nullopt);
+      }
     }
   }
-}
+
+  // Waits only for this unit's own coders.
+  Task<std::optional<Spare>> AwaitSpare(const RecordBatch& batch) {
+    const size_t bytes = RoundUp(batch.sizes.size_bytes(), 16) + batch.bytes.size();
+    while (cutter_->stores()) {
+      std::shared_ptr<void> turn = co_await turns_->TakeIfSpare();
+      if (turn && !worker_->work.contended()) {
+        if (auto room = worker_->work.TryTake(bytes)) co_return Spare{turn, *std::move(room)};
+      }
+      turn.reset();
+      if (ended_ == begun_) break;
+      co_await progress_.Wait();
+    }
+    co_return std::nullopt;
+  }
+
+  Task<> Keep(Piece piece, uint64_t place, std::optional<Spare> spare) {
+    std::exception_ptr failure;
+    try {
+      co_await worker_->host.Offload([&] { cutter_->Keep(piece); });
+    } catch (...) {
+      failure = std::current_exception();
+    }
+    spare.reset();
+    progress_.NotifyAll();
+    while (ended_ < place) co_await progress_.Wait();
+    if (!failure_) failure_ = failure;
+    if (!failure_) {
+      cutter_->Conclude(piece);
+      report_(piece.step);
+    }
+    ++ended_;
+    progress_.NotifyAll();
+  }
+
+  WorkerContext* worker_;
+  ReadingTurns* turns_;
+  UnitReading* reading_;
+  UnitCutter* cutter_;
+  std::function<void(const pb::UnitStep&)> report_;
+  uint64_t begun_ = 0;  // Pieces that have been given to Keep.
+  uint64_t ended_ = 0;
+  std::exception_ptr failure_;  // The first. No later piece is reported.
+  Signal progress_;
+};
 
 Task<> Cut(WorkerContext& worker, const pb::LoadUnit& request, std::string dictionary,
            ReadingTurns& turns, Steps<pb::UnitStep>& steps, const OnStored& on_stored) {
@@ -161,10 +272,15 @@ Task<> Cut(WorkerContext& worker, const pb::LoadUnit& request, std::string dicti
   UnitReading reading(turns, request.roots(), request.unit().extents(0).file().path(),
                       steps.stopped());
   UnitCutter cutter(worker, request, std::move(dictionary));
+  UnitPass pass(worker, turns, reading, cutter, [&](const pb::UnitStep& step) {
+    for (const pb::LoadedBlock& loaded : step.found().blocks()) {
+      if (!loaded.block().blob().holders().empty()) on_stored(loaded.block());
+    }
+    steps.Add(step);
+  });
   const auto read = [&](const pb::SignedRoots& roots) {
-    return WithRoomToRead(worker, request.format(), memory, [&](UnitOpener open) {
-      return CutSteps(reading, roots, cutter, steps, on_stored, std::move(open));
-    });
+    return WithRoomToRead(worker, turns.helpers(), request.format(), memory,
+                          [&](UnitOpener open) { return pass.Run(roots, std::move(open)); });
   };
   co_await reading.Run(read, /*takes_turns=*/request.keep() != pb::LoadUnit::IN_PLACE);
 }

@@ -34,8 +34,12 @@ std::optional<pb::UnitStep> UnitNote::Recall() {
   }
 }
 
-void UnitNote::Add(const pb::UnitStep& step) {
+void UnitNote::Add(pb::UnitStep step) {
   if (steps_.size() > kNoteBytesMax) return;
+  for (pb::LoadedBlock& loaded : *step.mutable_found()->mutable_blocks()) {
+    loaded.mutable_block()->mutable_blob()->clear_holders();
+    loaded.clear_receipts();
+  }
   // Counts of 0 would not replace those of an earlier step, but counts only rise.
   step.AppendToString(&steps_);
   if (!step.last()) return;

@@ -21,8 +21,8 @@ class UnitNote {
   // All the unit's steps as one, if the note and all its blocks are here and whole.
   std::optional<pb::UnitStep> Recall();
 
-  // For each step, without holders. The last one stores the note, unless that has grown too long.
-  void Add(const pb::UnitStep& step);
+  // For each step. The last one stores the note, unless that has grown too long.
+  void Add(pb::UnitStep step);
 
  private:
   BlobStore* blobs_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/protocol/load_blocks.h"
 #include "cluster/protocol/load_proofs.h"
 #include "cluster/protocol/worker_state.h"
 
@@ -41,6 +42,8 @@ const std::string& WorkerOffers::FieldsOf(uint64_t mark, OwnerId upload, bool wi
     worker.set_rack(member->heartbeat.rack());
     worker.set_state(StateOf(member->heartbeat));
     worker.set_stuck(member->stuck());
+    worker.set_units_at_once(
+        UnitsAtOnce({member->heartbeat.memory_bytes()}, member->heartbeat.cores()));
     *worker.mutable_address()->mutable_peer() = member->peer();
     worker.mutable_address()->set_signature(proofs.Address(member->peer()));
   }
