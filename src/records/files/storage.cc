@@ -42,8 +42,13 @@ std::string JoinPath(std::string_view folder, std::string_view name) {
   return path += name;
 }
 
+bool IsPlainlyAbsolute(std::string_view path) {
+  return path.starts_with('/') && path.find("/.") == std::string::npos &&
+         path.find("//") == std::string::npos;
+}
+
 std::string FullPath(std::string_view path) {
-  if (IsS3Url(path)) return std::string(path);
+  if (IsS3Url(path) || IsPlainlyAbsolute(path)) return std::string(path);
   return std::filesystem::absolute(path.empty() ? "." : path).lexically_normal();
 }
 

@@ -108,6 +108,9 @@ void RequireLocalPath(std::string_view path);
 
 std::string JoinPath(std::string_view folder, std::string_view name);
 
+// Whether a path is absolute, and has no step that is empty or begins with a dot.
+bool IsPlainlyAbsolute(std::string_view path);
+
 // The same for `d/a` and `./d/a`.
 std::string FullPath(std::string_view path);
 

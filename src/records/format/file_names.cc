@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <boost/algorithm/string/case_conv.hpp>
 
 #include "records/format/manifest.h"
 
@@ -19,15 +18,21 @@ std::string_view FolderName(std::string_view folder) {
   return LastComponent(folder.substr(0, folder.size() - 1));
 }
 
+std::string LowerCase(std::string_view text) {
+  std::string lower(text);
+  for (char& byte : lower) byte = LowerCase(byte);
+  return lower;
+}
+
 bool IsSplitName(std::string_view name) {
   constexpr std::array kSplitWords =
       std::to_array<std::string_view>({"train", "training", "validation", "valid", "dev", "val",
                                        "test", "testing", "eval", "evaluation"});
-  return std::ranges::count(kSplitWords, boost::to_lower_copy(std::string(name))) > 0;
+  return std::ranges::count(kSplitWords, LowerCase(name)) > 0;
 }
 
 std::string DecodedName(std::string_view path) {
-  std::string name = boost::to_lower_copy(std::string(LastComponent(path)));
+  std::string name = LowerCase(LastComponent(path));
   if (name.ends_with(".tgz")) return name.substr(0, name.size() - 2) + "ar";
   for (const std::string_view suffix : {".gz", ".gzip", ".zst", ".zstd"}) {
     if (name.ends_with(suffix)) return name.substr(0, name.size() - suffix.size());

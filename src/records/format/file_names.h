@@ -21,6 +21,12 @@ std::string_view FolderOf(std::string_view path);
 // The name of a folder whose path ends with a slash.
 std::string_view FolderName(std::string_view folder);
 
+// Of ASCII letters. Names are compared by the hundred thousand, and a locale would be slow.
+constexpr char LowerCase(char byte) {
+  return byte >= 'A' && byte <= 'Z' ? static_cast<char>(byte - 'A' + 'a') : byte;
+}
+std::string LowerCase(std::string_view text);
+
 // Whether Hugging Face's `datasets` takes this word for a split's name, as it does `train` or
 // `dev`.
 bool IsSplitName(std::string_view name);

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <boost/algorithm/string/predicate.hpp>
 #include <utility>
 
 #include "records/format/file_names.h"
@@ -37,7 +36,7 @@ std::optional<std::string_view> WithoutMark(std::string_view text, std::string_v
   for (; !mark.empty(); mark.remove_suffix(1)) {
     if (mark.ends_with('#')) {
       text = text.substr(0, text.find_last_not_of(kDigits) + 1);
-    } else if (boost::iends_with(text, mark.substr(mark.size() - 1))) {
+    } else if (!text.empty() && LowerCase(text.back()) == mark.back()) {
       text.remove_suffix(1);
     } else {
       return std::nullopt;

@@ -1,7 +1,5 @@
 #include "records/input/source.h"
 
-#include <boost/algorithm/string/case_conv.hpp>
-
 #include "records/format/file_names.h"
 #include "records/format/refusal.h"
 #include "records/input/decoder.h"
@@ -43,7 +41,7 @@ std::unique_ptr<Decoder> MakeDecoder(Compression compression, const ReadLimits& 
 }  // namespace
 
 Compression DetectCompression(const pb::InputFile& file, FileReader& reader) {
-  const bool named = !boost::to_lower_copy(GivenPath(file)).ends_with(DecodedName(GivenPath(file)));
+  const bool named = !LowerCase(GivenPath(file)).ends_with(DecodedName(GivenPath(file)));
   if (file.shard() && !named) return Compression::kNone;
   std::string head(kZstdMagic.size(), '\0');
   head.resize(reader.Read(0, head));

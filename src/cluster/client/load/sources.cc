@@ -1,13 +1,18 @@
 #include "cluster/client/load/sources.h"
 
+#include <unistd.h>
+
+#include <cerrno>
 #include <filesystem>
-#include <map>
-#include <set>
 #include <string>
 #include <string_view>
+#include <unordered_map>
+#include <unordered_set>
 #include <vector>
 
 #include "cluster/protocol/roots.h"
+#include "records/files/storage.h"
+#include "records/format/file_names.h"
 #include "records/format/megatron_index.h"
 #include "records/format/parquet_header.h"
 #include "records/s3/location.h"
@@ -17,14 +22,18 @@ namespace {
 
 // Of each input, from the files of a list. One that is given twice has the same records each time.
 std::vector<uint64_t> RecordsOfEach(const Inputs& inputs, const pb::BlockList& whole) {
-  std::map<std::string_view, uint64_t> records;
-  std::map<std::string_view, uint64_t> times;
-  for (const pb::DatasetFile& file : whole.files()) records[file.path()] += file.records();
-  for (const pb::InputFile& file : inputs.files) ++times[file.path()];
+  struct Count {
+    uint64_t records = 0;
+    uint64_t times = 0;
+  };
+  std::unordered_map<std::string_view, Count> counts(inputs.files.size());
+  for (const pb::DatasetFile& file : whole.files()) counts[file.path()].records += file.records();
+  for (const pb::InputFile& file : inputs.files) ++counts[file.path()].times;
   std::vector<uint64_t> each;
   each.reserve(inputs.files.size());
   for (const pb::InputFile& file : inputs.files) {
-    each.push_back(records[file.path()] / times[file.path()]);
+    const Count& count = counts[file.path()];
+    each.push_back(count.records / count.times);
   }
   return each;
 }
@@ -48,9 +57,9 @@ void SetSource(const Inputs& inputs, const pb::InputFile& input, const std::stri
   file.set_real_index_path(RealPathOf(inputs, input.index()));
 }
 
-std::set<std::string_view> ReadByWorkers(std::span<const pb::InputUnit> planned,
-                                         std::span<const LoadedUnit> loaded) {
-  std::set<std::string_view> paths;
+std::unordered_set<std::string_view> ReadByWorkers(std::span<const pb::InputUnit> planned,
+                                                   std::span<const LoadedUnit> loaded) {
+  std::unordered_set<std::string_view> paths;
   for (size_t unit = 0; unit < planned.size(); ++unit) {
     if (!loaded[unit].by_worker) continue;
     for (const pb::Extent& extent : planned[unit].extents()) paths.insert(extent.file().path());
@@ -75,7 +84,7 @@ void NoteBeginnings(std::span<const pb::InputUnit> planned, std::span<const Load
 }  // namespace
 
 void RequireCacheable(const Inputs& inputs) {
-  std::set<std::string_view> seen;
+  std::unordered_set<std::string_view> seen;
   for (const pb::InputFile& file : inputs.files) {
     const std::string& path = file.path();
     if (!seen.insert(path).second) {
@@ -91,6 +100,7 @@ void RequireCacheable(const Inputs& inputs) {
 }
 
 std::string LastingPath(const std::string& path) {
+  if (IsPlainlyAbsolute(path)) return path;
   std::filesystem::path lasting;
   for (const std::filesystem::path& step : std::filesystem::absolute(path)) {
     if (step == ".") continue;
@@ -102,11 +112,22 @@ std::string LastingPath(const std::string& path) {
   return lasting;
 }
 
+std::string RealPaths::Of(const std::string& path) {
+  char target = 0;
+  const bool is_no_link = readlink(path.c_str(), &target, 1) < 0 && errno == EINVAL;
+  if (!is_no_link) return std::filesystem::weakly_canonical(path);
+  const std::string_view name = LastComponent(path);
+  const auto [folder, is_new] = folders_.try_emplace(path.substr(0, path.size() - name.size()));
+  if (is_new) folder->second = std::filesystem::weakly_canonical(folder->first + '.');
+  return JoinPath(folder->second, name);
+}
+
 void FindRealPaths(Inputs& inputs) {
+  RealPaths paths;
   const auto find = [&](const std::string& path) {
-    std::error_code is_gone;
-    const std::string real = std::filesystem::canonical(path, is_gone);
-    if (!is_gone && real != LastingPath(path)) inputs.real_paths[path] = real;
+    if (std::string real = paths.Of(path); real != LastingPath(path)) {
+      inputs.real_paths[path] = std::move(real);
+    }
   };
   for (const pb::InputFile& file : inputs.files) {
     if (!IsLocalFile(file)) continue;
@@ -142,7 +163,7 @@ void NoteSources(const Inputs& inputs, std::span<const pb::InputUnit> planned,
                  std::span<const LoadedUnit> loaded, const pb::SignedRoots& roots,
                  pb::BlockList& whole) {
   NoteBeginnings(planned, loaded, whole);
-  const std::set<std::string_view> read_by_workers = ReadByWorkers(planned, loaded);
+  const std::unordered_set<std::string_view> read_by_workers = ReadByWorkers(planned, loaded);
   const std::vector<std::string> folders(roots.roots().begin(), roots.roots().end());
   const std::vector<uint64_t> records = RecordsOfEach(inputs, whole);
   auto next = whole.mutable_files()->begin();

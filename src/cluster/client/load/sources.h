@@ -3,6 +3,7 @@
 
 #include <span>
 #include <string>
+#include <unordered_map>
 
 #include "cluster/client/load/units.h"
 #include "cluster/protocol/load_messages.pb.h"
@@ -16,6 +17,16 @@ void RequireCacheable(const Inputs& inputs);
 // The absolute form of a local path. It does not lead through the working folder unless the file
 // is in it.
 std::string LastingPath(const std::string& path);
+
+// Resolves the links of many paths, and those of each folder only once. Calls block.
+class RealPaths {
+ public:
+  // As std::filesystem::weakly_canonical.
+  std::string Of(const std::string& path);
+
+ private:
+  std::unordered_map<std::string, std::string> folders_;
+};
 
 // Fills in Inputs::real_paths. It blocks.
 void FindRealPaths(Inputs& inputs);

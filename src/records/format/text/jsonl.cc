@@ -34,6 +34,17 @@ bool BeginsPair(unsigned char byte, Encoding encoding) {
   return encoding != Encoding::kLikeUtf8 && byte > 0x80 && !kana;
 }
 
+// Where the quote is that ends the string which `text` is within at `from`, or else the text's
+// size.
+size_t ClosingQuote(std::string_view text, size_t from) {
+  for (size_t quote = 0; (quote = text.find('"', from)) != std::string::npos; from = quote + 1) {
+    const std::string_view before = text.substr(from, quote - from);
+    const size_t backslashes = before.size() - (before.find_last_not_of('\\') + 1);
+    if (backslashes % 2 == 0) return quote;
+  }
+  return text.size();
+}
+
 std::optional<size_t> ValueSize(std::string_view text, Encoding encoding) {
   int64_t depth = 0;
   bool in_string = false;
@@ -43,6 +54,7 @@ std::optional<size_t> ValueSize(std::string_view text, Encoding encoding) {
       ++i;
     } else if (text[i] == '"') {
       in_string = !in_string;
+      if (in_string && encoding == Encoding::kLikeUtf8) i = ClosingQuote(text, i + 1) - 1;
     } else if (!in_string) {
       depth += static_cast<int>(text[i] == '[' || text[i] == '{');
       depth -= static_cast<int>(text[i] == ']' || text[i] == '}');

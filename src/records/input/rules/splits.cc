@@ -1,7 +1,6 @@
 // Training, validation and test splits, as Hugging Face's `datasets` tells them by their names.
 
 #include <algorithm>
-#include <boost/algorithm/string/case_conv.hpp>
 #include <map>
 #include <set>
 #include <string_view>
@@ -25,7 +24,7 @@ Splits SplitsIn(std::string_view path, size_t begin, size_t end) {
   Splits splits;
   while (begin < end) {
     const size_t stop = std::min(end, path.find_first_of(kBetweenWords, begin));
-    const std::string word = boost::to_lower_copy(std::string(path.substr(begin, stop - begin)));
+    const std::string word = LowerCase(path.substr(begin, stop - begin));
     if (IsSplitName(word)) {
       const bool whole_folder = path.substr(stop).starts_with('/');
       splits.emplace(word, std::string(path.substr(0, stop)) + (whole_folder ? "/" : "*"));
