@@ -57,6 +57,19 @@ def test_records_are_numbered_across_plain_compressed_and_piped_inputs(cluster, 
     assert_holds(cluster, name, records, tmp_path)
 
 
+def test_a_worker_keeps_the_order_of_a_large_file_that_it_codes_on_several_cores(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster(workers=1, memory="250MB")
+    records = lines(20_000, size=4000)
+    packed = gzip.compress(b"".join(records), 1)
+    (tmp_path / "short.txt.gz").write_bytes(packed[: len(packed) * 3 // 4])
+    assert "cut short" in cluster.fail("dataset", "add", "a", tmp_path / "short.txt.gz", "--cache")
+    (tmp_path / "whole.txt.gz").write_bytes(packed)
+    cluster.run("dataset", "add", "a", tmp_path / "whole.txt.gz", "--cache")
+    assert_holds(cluster, "a", records, tmp_path)
+
+
 def test_a_late_zstd_frame_may_have_a_long_window(cluster, name, tmp_path):
     def frame(window_log, data):
         head = b"\x28\xb5\x2f\xfd\x00" + bytes([(window_log - 10) << 3])

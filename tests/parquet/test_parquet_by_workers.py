@@ -1,11 +1,15 @@
 """Workers that have the memory read Parquet themselves, so it can be cached."""
 
+import contextlib
+import os
 import random
 import shutil
+import signal
+from pathlib import Path
 
 from tables import SEED, files_of, needs_arrow, of_every_type, pa, write
 
-from harness import BINARY, Team
+from harness import BINARY, Team, wait_until
 
 pytestmark = needs_arrow
 ORDER = ("--seed", SEED, "--shards", 2)
@@ -44,6 +48,40 @@ def test_a_file_of_several_units_with_a_huge_row_is_read_again(start_cluster, tm
     cluster.up()
     cluster.run("shuffle", file, "-o", tmp_path / "local", "--memory=2GB", *ORDER)
     job = cluster.shuffle("data", "--no-spare", *ORDER)
+    assert cluster.run("manifest", job) == (tmp_path / "local/_manifest.json").read_bytes()
+    shutil.rmtree(tmp_path)
+
+
+def test_a_reader_that_dies_costs_no_load_and_none_is_left_afterwards(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, memory="1GB")
+    draw = random.Random(1)
+    for number in range(8):
+        values = [draw.randbytes(100_000) for _ in range(100)]
+        write(tmp_path / f"in/{number}.parquet", {"v": pa.array(values)})
+    (worker,) = cluster.workers
+
+    def readers():
+        pids = []
+        for pid in filter(str.isdigit, os.listdir("/proc")):  # noqa: PTH208
+            with contextlib.suppress(OSError):  # The process has ended.
+                if f"PPid:\t{worker.pid}\n" in Path(f"/proc/{pid}/status").read_text():
+                    pids.append(int(pid))
+        return pids
+
+    def add_while_a_reader_is_killed(name):
+        load = cluster.start("dataset", "add", name, tmp_path / "in", "--cache")
+        killed = False
+        while load.poll() is None and not killed:
+            with contextlib.suppress(IndexError, ProcessLookupError):
+                os.kill(readers()[0], signal.SIGKILL)
+                killed = True
+        assert load.wait() == 0
+        return killed
+
+    name = next(filter(add_while_a_reader_is_killed, (f"data-{n}" for n in range(20))))
+    wait_until(lambda: not readers(), "the readers have ended")
+    cluster.run("shuffle", tmp_path / "in", "-o", tmp_path / "local", *ORDER)
+    job = cluster.shuffle(name, "--no-spare", *ORDER)
     assert cluster.run("manifest", job) == (tmp_path / "local/_manifest.json").read_bytes()
     shutil.rmtree(tmp_path)
 
