@@ -20,6 +20,7 @@ For tuning, --ways without a value skips the spares and the reading, and compare
 
 import argparse
 import json
+import os
 import secrets
 import shutil
 import sys
@@ -225,10 +226,11 @@ class Bed:
 
     def show_timeline(self, title: str, samples: list[report.Figures]) -> None:
         args, machines = self.args, self.machines.collect(samples)[METADATA_HOSTS:]
+        cores = self.machines.collect(os.cpu_count())
         if machines and args.samples:
             (args.samples / f"{title}.json").write_text(json.dumps(machines))
         if machines and args.link_mbit:
-            caps = timeline.Caps(link=args.link_mbit * 1e6 / 8, disk=args.disk_mib * 2**20)
+            caps = timeline.Caps(args.link_mbit * 1e6 / 8, args.disk_mib * 2**20, cores[-1])
             print(title, timeline.table(machines, caps), sep="\n", file=sys.stderr, flush=True)
 
     def epoch(self, name: str, cluster: Cluster, seed: str) -> report.Figures:

@@ -1,6 +1,5 @@
 """Where a job's time goes, from the kernel's counters on each machine that has a worker."""
 
-import os
 import statistics
 import threading
 import time
@@ -21,10 +20,11 @@ IDLE = 0.25  # A link is idle below this share.
 
 @dataclass(frozen=True)
 class Caps:
-    """In bytes a second, each way."""
+    """Of a machine that has a worker. The link's and the disk's are bytes a second, each way."""
 
     link: float
     disk: float
+    cores: int
 
 
 @contextmanager
@@ -58,7 +58,7 @@ def end_of(samples: list[Figures], counter: str) -> float:
 
 def activity(rates: Figures, caps: Caps) -> str:
     """What held a machine back in one interval. The first cause that fits counts."""
-    cores = os.cpu_count() or 1
+    cores = caps.cores
     sends, receives = rates["sent"] / caps.link, rates["received"] / caps.link
     causes = {
         "receiving at the link's rate": receives >= FULL,
@@ -86,7 +86,7 @@ def why_last(samples: list[Figures], usual: Figures, caps: Caps) -> str:
     total = samples[-1]
     if total["received"] > 1.15 * usual["received"]:
         return "more work"
-    if total["stolen"] > 0.1 * total["at"] or total["cpu"] > 1.5 * usual["cpu"]:
+    if total["stolen"] > 1.5 * usual["stolen"] or total["cpu"] > 1.5 * usual["cpu"]:
         return "a slower machine"
     spent = activities(samples, end_of(samples, "written"), caps)
     waited = sum(seconds for cause, seconds in spent.items() if cause.startswith("waiting"))
