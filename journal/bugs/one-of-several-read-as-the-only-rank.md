@@ -6,4 +6,4 @@
 
 **Fix.** `Batches` asks an initialized JAX for its number of processes. Under Accelerate only an `EpochLoader` reads a dataset, and it refuses the `set_epoch` that the `Trainer` calls.
 
-**Test.** `tests/trainers/test_other_frameworks.py`.
+**Test.** `tests/trainers/test_jax.py`.

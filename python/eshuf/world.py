@@ -4,6 +4,8 @@ import os
 import sys
 from typing import Any, NamedTuple
 
+from eshuf.jax_group import JaxGroup, jax_group
+
 # With one of these above its value here, a launcher has started this process as one of several.
 _VALUES_WHEN_ALONE = {
     "WORLD_SIZE": 1,
@@ -27,9 +29,11 @@ class Rank(NamedTuple):
 
 
 def process_group() -> Any:  # noqa: ANN401
-    """That of all ranks, or None unless torch.distributed runs. It does not import PyTorch."""
+    """That of all ranks, or None unless torch.distributed or jax.distributed runs. It imports
+    neither."""
     groups = getattr(sys.modules.get("torch.distributed"), "group", None)
-    return groups and groups.WORLD
+    of_torch, of_jax = groups and groups.WORLD, jax_group()
+    return of_jax if of_jax and (of_torch is None or of_torch.size() < of_jax.size()) else of_torch
 
 
 def place_in_process_group() -> Rank | None:
@@ -39,12 +43,15 @@ def place_in_process_group() -> Rank | None:
 
 def store_of_ranks() -> Any:  # noqa: ANN401
     """The key-value store of the running process group."""
+    if isinstance(group := process_group(), JaxGroup):
+        return group
     return sys.modules["torch.distributed"].distributed_c10d._get_default_store()
 
 
 def lacks_store() -> bool:
     """Whether a process group runs whose ranks cannot compare."""
-    return process_group() is not None and sys.modules["torch.distributed"].get_backend() == "mpi"
+    is_torchs = not isinstance(process_group(), JaxGroup | None)
+    return is_torchs and sys.modules["torch.distributed"].get_backend() == "mpi"
 
 
 def members_of(group: object) -> list[int]:
@@ -56,13 +63,6 @@ def loader_workers() -> int:
     """Of the loader whose worker this process is, or 0. It does not import PyTorch."""
     data = sys.modules.get("torch.utils.data")
     return int(worker.num_workers) if data and (worker := data.get_worker_info()) else 0
-
-
-def jax_processes() -> int:
-    """It does not import JAX. `process_count` starts JAX's backends, after which the program could
-    no longer initialize jax.distributed, so it is asked only after that."""
-    jax = sys.modules.get("jax")
-    return int(jax.process_count()) if jax and jax.distributed.is_initialized() else 1
 
 
 def place_in_environment() -> Rank:
@@ -77,6 +77,7 @@ def place_in_environment() -> Rank:
         if value.isdecimal() and int(value) > alone:
             raise RuntimeError(
                 f"{name}={value} shows that this process is one of several, and its rank is not "
-                "known: initialize torch.distributed before the loop, or give rank and ranks"
+                "known: initialize torch.distributed or jax.distributed before the loop, or give "
+                "rank and ranks"
             )
     return Rank(0, 1)

@@ -23,6 +23,7 @@ from eshuf.read.samples import Batch
 from eshuf.read.sources import Sources, WithSources
 
 if TYPE_CHECKING:
+    from eshuf.read.packed import Packed, TooLong
     from eshuf.read.sequences import Sequences
 
 # `bytes`, but for Parquet a dict of typed values.
@@ -169,6 +170,24 @@ class Epoch(ABC):
             f"an epoch of the format {self.format} has no documents of tokens. Load the data "
             "with --format tokens:TYPE:EOS, or from Megatron's files"
         )
+
+    def packed(
+        self,
+        length: int,
+        *,
+        columns: Sequence[str] | None = None,
+        window: int | None = None,
+        too_long: "TooLong" = "refuse",
+    ) -> "Packed":
+        """Whole records, packed into rows of `length` tokens within each `window` of positions.
+
+        `columns` are lists with an entry for each token, and default to all lists of numbers.
+        """
+        if self.format != "parquet":
+            raise ValueError(f"only Parquet's lists can be packed, and this epoch is {self.format}")
+        from eshuf.read.packed import Packed
+
+        return Packed(self, length, columns, window, too_long)
 
     def locate(self, begin: int, end: int) -> list[dict[str, Any]]:
         """Where each record from `begin` up to `end` came from, as `eshuf locate --json` says."""

@@ -7,7 +7,7 @@ from typing import Any, Protocol, TypeAlias
 from eshuf.match import Match
 from eshuf.read.runs import Runs
 
-# A list of `bytes`, but for Parquet a `pyarrow.Table`, and for sequences a `TokenBatch`.
+# A list of `bytes`, or else a `pyarrow.Table` of Parquet, a `TokenBatch` or a `PackedBatch`.
 Batch: TypeAlias = Any
 
 

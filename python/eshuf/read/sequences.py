@@ -13,9 +13,9 @@ from eshuf.read.lookup import Lookup
 from eshuf.read.runs import Runs
 from eshuf.read.samples import Derived, Samples
 from eshuf.read.sources import Sources, WithSources
+from eshuf.read.token_rows import Columns, cu_seqlens_of, position_ids_of, recut
 
-_Columns: TypeAlias = Sequence[NDArray[Any]]  # Arrays with an entry for each token.
-_Read: TypeAlias = Callable[[Runs], Iterator[_Columns]]
+_Read: TypeAlias = Callable[[Runs], Iterator[Columns]]
 
 _BYTES_A_TOKEN = 17  # In a `TokenBatch`.
 
@@ -30,15 +30,11 @@ class TokenBatch(NamedTuple):
 
     def cu_seqlens(self) -> NDArray[np.int32]:
         """Where each document or row begins among the flattened inputs, and where they end."""
-        starts = np.asarray(self.starts).copy()  # A DataLoader may have made it a tensor.
-        starts[:, 0] = True
-        return np.append(np.flatnonzero(starts), starts.size).astype(np.int32)
+        return cu_seqlens_of(self.starts)
 
     def position_ids(self) -> NDArray[np.int64]:
         """Counts from 0 wherever a document or a row begins."""
-        bounds = self.cu_seqlens()
-        firsts = np.repeat(bounds[:-1], np.diff(bounds))
-        return (np.arange(int(bounds[-1]), dtype=np.int64) - firsts).reshape(self.starts.shape)
+        return position_ids_of(self.starts)
 
 
 class Stop(NamedTuple):
@@ -59,7 +55,7 @@ class Documents(Samples, Protocol):
     def excludes_carry(self) -> bool: ...
     @property
     def sources(self) -> Sources: ...
-    def read_tokens(self, runs: Runs) -> Iterator[_Columns]: ...
+    def read_tokens(self, runs: Runs) -> Iterator[Columns]: ...
     def read_token_numbers(self, runs: Runs) -> Iterator[NDArray[np.uint64]]: ...
     def _locate(self, query: str) -> list[dict[str, Any]]: ...
 
@@ -186,7 +182,7 @@ class Sequences(Derived):
     def read_sources(self, runs: Runs, size: int) -> Iterator[NDArray[np.int64]]:
         ends = np.array(self.sources.ends, np.uint64)
 
-        def read(tokens: Runs) -> Iterator[_Columns]:
+        def read(tokens: Runs) -> Iterator[Columns]:
             for numbers in self.epoch.read_token_numbers(tokens):
                 yield [ends.searchsorted(numbers, "right")]
 
@@ -196,7 +192,7 @@ class Sequences(Derived):
     def join_sources(self, parts: Sequence[NDArray[np.int64]]) -> NDArray[np.int64]:
         return np.concatenate([np.zeros((0, self.length), np.int64), *parts])
 
-    def _read(self, read: _Read, runs: Runs, size: int) -> Iterator[tuple[int, _Columns]]:
+    def _read(self, read: _Read, runs: Runs, size: int) -> Iterator[tuple[int, Columns]]:
         """Each batch's first sequence, and what `read` gives for its inputs and its last label."""
         if len(runs) == 0:
             return iter(())
@@ -208,14 +204,14 @@ class Sequences(Derived):
             Runs(begin, end) if gapless else Runs(begin, end, begin, count + 1, step * length)
         )
         # Without gaps, a batch's last label is also the next one's first input.
-        return zip(firsts, _recut(read(selected), count + 1, overlap=int(gapless)), strict=True)
+        return zip(firsts, recut(read(selected), count + 1, overlap=int(gapless)), strict=True)
 
 
-def _after(carry: _Columns, read: _Read) -> _Read:
+def _after(carry: Columns, read: _Read) -> _Read:
     """Reads a stream that has the carry before that of `read`."""
     count = len(carry[0])
 
-    def read_both(runs: Runs) -> Iterator[_Columns]:
+    def read_both(runs: Runs) -> Iterator[Columns]:
         for part in runs.slices(0, count):
             yield [column[part] for column in carry]
         if len(own := runs.within(count, runs.end)):
@@ -225,18 +221,3 @@ def _after(carry: _Columns, read: _Read) -> _Read:
             )
 
     return read_both if count else read
-
-
-def _recut(pieces: Iterator[_Columns], count: int, overlap: int) -> Iterator[_Columns]:
-    """Copies of `count` tokens at a time, each beginning with the last `overlap` of the last."""
-    held: list[_Columns] = []
-    missing = count
-    for piece in pieces:
-        begin = 0
-        while begin + missing <= len(piece[0]):
-            end = begin + missing
-            held.append([column[begin:end] for column in piece])
-            yield [np.concatenate(parts) for parts in zip(*held, strict=True)]
-            held, begin, missing = [], end - overlap, count
-        held.append([column[begin:] for column in piece])
-        missing -= len(piece[0]) - begin

@@ -56,9 +56,14 @@ class _Membership:
         self.group, self.process = weakref.ref(group), os.getpid()
         self.turns = defaultdict[str, Turn](Turn)
         self.ledgers: dict[str, _Ledger] = {}
-        self.rank, self._rounds = group.rank(), f"eshuf/{group.size()}/round"
+        self._rounds = f"eshuf/{group.size()}/round"
         self._round: str | None = None
         self._joining = threading.Lock()
+
+    @property
+    def rank(self) -> int:
+        """Asking for it starts JAX's backends, which a mere fork must not."""
+        return int(process_group().rank())
 
     def say(self, question: str, answer: str, words: str = "") -> tuple[str, str]:
         """Returns the answer and the words of the first rank that has said any."""

@@ -11,7 +11,6 @@ from eshuf.train.comparison import Comparison
 from eshuf.train.place import Place, State
 from eshuf.world import (
     Rank,
-    jax_processes,
     lacks_store,
     loader_workers,
     members_of,
@@ -37,10 +36,10 @@ class Batches:
     global batch: "drop" leaves them out, "pad" fills up with the epoch's first records, and
     "short" shares them out as they are, which may leave a rank an empty batch.
 
-    `rank` and `ranks` default to those of torch.distributed when reading begins, or else to RANK
-    and WORLD_SIZE. A process that is one of several and has neither is refused. `group` is a
-    process group to take them from instead. Under torch.distributed, ranks whose slices do not fit
-    together get a ValueError.
+    `rank` and `ranks` default to those of torch.distributed or jax.distributed when reading begins,
+    or else to RANK and WORLD_SIZE. A process that is one of several and has neither is refused.
+    `group` is a process group to take them from instead. Under either library, ranks whose slices
+    do not fit together get a ValueError.
     """
 
     def __init__(
@@ -65,16 +64,12 @@ class Batches:
         self.epoch, self.global_batch_size, self.tail = epoch, global_batch_size, tail
         self._given = None if rank is None or ranks is None else Rank(rank, ranks)
         self._inherited: Rank | None = None
-        self._jax_processes = 1
         self._checked(self._given or Rank(0, 1))
         _ = epoch.order  # That may take a request, which `state` must not wait for.
 
     def __getstate__(self) -> dict[str, Any]:
         """A spawned loader worker is in no process group, so it is told its parent's place."""
-        return self.__dict__ | {
-            "_inherited": place_in_process_group() or self._inherited,
-            "_jax_processes": max(jax_processes(), self._jax_processes),
-        }
+        return self.__dict__ | {"_inherited": place_in_process_group() or self._inherited}
 
     @property
     def batches(self) -> Self:
@@ -84,11 +79,6 @@ class Batches:
     def rank(self) -> Rank:
         in_group = place_in_process_group() or self._inherited
         place = self._checked(self._given or in_group or place_in_environment())
-        if not self._given and place.ranks < (count := max(jax_processes(), self._jax_processes)):
-            raise RuntimeError(
-                f"jax.distributed shows that this process is one of {count}, and its rank is not "
-                "known: give rank and ranks, such as jax.process_index() and jax.process_count()"
-            )
         if place.ranks > 1 and not in_group and self.epoch.is_own_match:
             raise ValueError(
                 "a pattern may match other datasets for each rank, and without a process group "

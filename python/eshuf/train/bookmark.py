@@ -5,6 +5,7 @@ import operator
 import os
 import threading
 import weakref
+import zlib
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import replace
 from typing import Any, NamedTuple, NoReturn, Protocol
@@ -15,11 +16,12 @@ from eshuf.train.comparison import comparison_at_take
 from eshuf.train.fits import CallbackCheck
 from eshuf.train.old_states import place_in
 from eshuf.train.place import Place
+from eshuf.train.under_accelerate import USE_EPOCH_TRAINER
 
 NO_SET_EPOCH = (
     "set_epoch changes no order and numbers no pass, so leave it out: make a loader for each "
-    "epoch, and number several passes over one with bookmark.follow(loader, number). Hugging "
-    "Face's Trainer is not supported"
+    "epoch, and number several passes over one with bookmark.follow(loader, number). "
+    f"{USE_EPOCH_TRAINER}"
 )
 _USE_STEPS = "read bookmark.steps(loader) instead, and give each step that trains to bookmark.take"
 _LOOP_AGAIN = (
@@ -142,6 +144,24 @@ class Bookmark:
         own = json.loads(state["bookmark"]) if "bookmark" in state else state
         self._go_to(place_in(own, *self._told))
 
+    def to_array(self, size: int = 1 << 16) -> Any:  # noqa: ANN401
+        """The state as a NumPy array of `size` bytes, for libraries that save only arrays."""
+        import numpy
+
+        packed = zlib.compress(json.dumps(self.state_dict()).encode())
+        if len(packed) > size:
+            raise ValueError(f"this run's match needs more room, as in to_array({2 * len(packed)})")
+        return numpy.frombuffer(bytearray(packed.ljust(size, b"\0")), numpy.uint8)
+
+    def load_array(self, array: Any) -> None:  # noqa: ANN401
+        import numpy
+
+        try:
+            text = zlib.decompress(numpy.asarray(array).astype(numpy.uint8).tobytes())
+        except zlib.error as error:
+            raise ValueError(f"this array is not from Bookmark.to_array: {error}") from error
+        self.load_state_dict(json.loads(text))
+
     def _start_of(self, number: int, batches: Batches) -> Place:
         """Where a loop over that pass begins."""
         own = self._place
@@ -185,6 +205,11 @@ class Steps:
 
     def __iter__(self) -> Iterator[Any]:
         return self._watched(_StepLoop(self._bookmark, self._loader, self.number))
+
+    def left(self) -> int:
+        """The batches that a loop would give now."""
+        batches = self._loader.batches
+        return batches.count(self._bookmark._start_of(self.number, batches).consumed)
 
     def read(self) -> Iterator[Any]:
         """As of `Batches`, whose own would begin at the epoch's first record."""

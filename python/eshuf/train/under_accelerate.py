@@ -4,11 +4,12 @@ import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+USE_EPOCH_TRAINER = "In place of Hugging Face's Trainer, use eshuf.transformers.EpochTrainer"
 _DIVIDED_AGAIN = (
     "Accelerate is reading a stream that it divides among the ranks, and these batches are divided "
     "already, so records would be lost: loop over an EpochLoader that is neither wrapped nor "
     "prepared. If that stream is of other data, give the dataset the ranks' process `group`. "
-    "Hugging Face's Trainer is not supported"
+    f"{USE_EPOCH_TRAINER}"
 )
 
 _has_read_on = False  # Past a first batch, in any loop of this process.
