@@ -22,8 +22,8 @@ _NAMED_SEPARATORS = {
     "ctrl-a": b"\x01",
 }
 _QUOTED_FIELD = {
-    "quoted": rb'"[^"]*+"',
-    "backslash": rb'"(?:[^"\\]++|\\[\s\S])*+"',
+    "quoted": rb'"[^"]*"',
+    "backslash": rb'"[^"\\]*(?:\\[\s\S][^"\\]*)*"',
     "unquoted": b"",
 }
 
@@ -81,9 +81,9 @@ class _Dialect:
 
     def row(self, separators: bytes) -> re.Pattern[bytes]:
         quoted = _QUOTED_FIELD[self.quotes]
-        start = rb'(?:%b)*+(?!")' % quoted if quoted else b""
-        field = rb"%b[^%b\n]*+" % (start, re.escape(separators))
-        return re.compile(rb"%b(?:[%b]%b)*+\n" % (field, re.escape(separators), field))
+        start = rb'(?:%b)*(?!")' % quoted if quoted else b""
+        field = rb"%b[^%b\n]*" % (start, re.escape(separators))
+        return re.compile(rb"%b(?:[%b]%b)*\n" % (field, re.escape(separators), field))
 
 
 class _Csv(Format):
@@ -93,7 +93,7 @@ class _Csv(Format):
         self._row = dialect.row(separators)
         separator = re.escape(separators[:1].decode(errors="replace"))
         quoted = _QUOTED_FIELD[dialect.quotes].decode()
-        self._field = re.compile(f"((?:{quoted})*+)([^{separator}]*+){separator}")
+        self._field = re.compile(f"((?:{quoted})*)([^{separator}]*){separator}")
         self._separator = separators[:1]
         self._columns = self._fields(header[begin:])
 
@@ -126,7 +126,7 @@ class _Csv(Format):
 
 def _csv_separators(header: bytes, quoted_field: bytes) -> bytes:
     """The one that the header uses most."""
-    quoted = rb"(?<![^%b])(?:%b)++" % (re.escape(_CSV_SEPARATORS), quoted_field)
+    quoted = rb"(?<![^%b])(?:%b)+" % (re.escape(_CSV_SEPARATORS), quoted_field)
     names = re.sub(quoted, b"", header).partition(b"\n")[0]
     if (most := max(_CSV_SEPARATORS, key=names.count)) in names:
         return bytes([most])

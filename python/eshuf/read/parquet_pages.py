@@ -8,8 +8,8 @@ from eshuf.errors import RefusedError
 
 # A `PageHeader` in Thrift's compact protocol begins with the page's kind, decoded bytes, stored
 # bytes and CRC. A struct for data or for a dictionary follows, with a count and an encoding first.
-_INTEGER = rb"\x15([\x80-\xff]*+.)"
-_HEADER = re.compile(_INTEGER * 4 + rb"([\x1c\x3c])" + _INTEGER * 2 + rb"(?:\x15.)*+", re.DOTALL)
+_INTEGER = rb"\x15([\x80-\xff]*[\x00-\x7f])"
+_HEADER = re.compile(_INTEGER * 4 + rb"([\x1c\x3c])" + _INTEGER * 2 + rb"(?:\x15.)*", re.DOTALL)
 _STORED_BYTES, _KIND, _VALUES, _ENCODING = 3, 5, 6, 7
 _DATA, _PLAIN = b"\x1c", b"\0"
 # That protocol's types.
