@@ -76,7 +76,9 @@ def test_the_example_stopped_and_resumed_ends_as_an_unbroken_run(cluster, name, 
     unbroken = train("unbroken.npz")
     assert unbroken[-1].startswith("weights after step 32:")
     train("run.npz", "--stop-at-step=25")
-    assert train("run.npz")[-2:] == ["process 0 starts after step 20", unbroken[-1]]
+    resumed = train("run.npz")
+    assert "process 0 starts after step 20" in resumed
+    assert resumed[-1] == unbroken[-1]
 
 
 @needs_jax
