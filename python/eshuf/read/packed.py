@@ -2,17 +2,16 @@
 
 import itertools
 from collections.abc import Iterator, Sequence
-from typing import Any, Literal, NamedTuple, get_args
+from typing import Any, Literal, NamedTuple, Protocol, get_args
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from eshuf.read.epoch import Epoch
 from eshuf.read.packing import Packing, pack
 from eshuf.read.runs import Runs
-from eshuf.read.samples import Derived
+from eshuf.read.samples import Derived, Samples
 from eshuf.read.token_rows import Columns, cu_seqlens_of, position_ids_of, recut
 
 TooLong = Literal["refuse", "cut"]
@@ -40,6 +39,13 @@ class PackedBatch(NamedTuple):
         return np.not_equal(self.segment_ids, np.roll(self.segment_ids, 1, axis=1))
 
 
+class Rows(Samples, Protocol):
+    """An epoch of Parquet."""
+
+    @property
+    def schema(self) -> pa.Schema: ...
+
+
 class Packed(Derived):
     """Each record is in one row, with others of its window. `Batches` takes it for an epoch.
 
@@ -48,7 +54,7 @@ class Packed(Derived):
 
     def __init__(
         self,
-        epoch: Epoch,
+        epoch: Rows,
         length: int,
         columns: Sequence[str] | None,
         window: int | None,
