@@ -98,6 +98,8 @@ void ExchangeDriver::DropHolder(CellRange range, WorkerId holder) {
 }
 
 void ExchangeDriver::TakeNews() {
+  for (const auto& [copy, holder] : std::exchange(new_copies_, {}))
+    segments_.AddHolder(copy, holder);
   while (std::optional<Attempt> attempt = attempts_.TakeEnded()) {
     if (attempt->failure) {
       NoteFailure(*attempt, *attempt->failure);

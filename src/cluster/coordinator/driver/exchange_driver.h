@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "cluster/coordinator/driver/attempts.h"
@@ -37,7 +38,11 @@ class ExchangeDriver {
 
   // For a copy that has been made of a segment. A segment with a holder left is not made again.
   void AddHolder(const pb::Segment& segment, WorkerId holder) {
-    segments_.AddHolder(segment, holder);
+    new_copies_.emplace_back(segment, holder);
+  }
+
+  [[nodiscard]] bool HasTasksOn(WorkerId worker) const {
+    return crew_.Find(worker) != nullptr && crew_.Find(worker)->tasks != ByKind<uint32_t>{};
   }
 
   // For a holder that turns out not to give its segment.
@@ -79,6 +84,10 @@ class ExchangeDriver {
   Instant last_busy_ = began_;
   double best_fraction_ = 0;
   std::string last_failure_;  // Of a task, if none has succeeded since.
+
+  // They wait for TakeNews, since another thread may be reading the planner's segments.
+  std::vector<std::pair<pb::Segment, WorkerId>> new_copies_;
+
   TaskGroup keep_alive_;
 };
 

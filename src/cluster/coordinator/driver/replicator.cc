@@ -1,6 +1,7 @@
 #include "cluster/coordinator/driver/replicator.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 #include <vector>
 
@@ -48,12 +49,8 @@ Task<std::set<pb::Segment*>> Replicator::Reach(std::span<pb::Segment> segments, 
   std::map<WorkerId, std::vector<pb::Segment*>> by_source;
   std::set<pb::Segment*> lacking;
   for (pb::Segment& segment : segments) {
-    pb::Blob& blob = *segment.mutable_blob();
+    const pb::Blob& blob = segment.blob();
     if (blob.holders().empty()) continue;
-    for (const WorkerId holder : HoldersOf(copied_[blob.name()])) {
-      if (fleet_.IsAtHand(*fleet_.roster.Find(holder)) && !Lists(blob, holder))
-        blob.add_holders(holder);
-    }
     blobs.Append(BlobList(blob));
     by_source[WorkerId(blob.holders(0))].push_back(&segment);
     lacking.insert(&segment);
@@ -85,7 +82,7 @@ Task<> Replicator::Copy(const Survey& survey, pb::Segment& segment, uint32_t cop
     if (!worker) throw Error(ErrorKind::kUnavailable, "{} cannot be copied", blob.name());
     apart.push_back(*worker);
     if (!Lists(blob, *worker)) blob.add_holders(*worker);
-    copied_[blob.name()] = blob;
+    copy_made_(segment, *worker);
   }
   lacking.erase(&segment);
 }

@@ -2,12 +2,13 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <optional>
 #include <set>
 #include <span>
 #include <string>
+#include <utility>
 
+#include "cluster/coordinator/driver/safekeeper.h"
 #include "cluster/coordinator/driver/shard_cuts.h"
 #include "cluster/coordinator/driver/shuffle.h"
 #include "cluster/coordinator/replicas/copier.h"
@@ -22,9 +23,10 @@ std::string LackOfRoomForCommit(uint32_t copies);
 
 class Replicator {
  public:
-  Replicator(Fleet fleet, ShuffleProgress& progress) : fleet_(fleet), progress_(&progress) {}
+  Replicator(Fleet fleet, ShuffleProgress& progress, CopyMade copy_made)
+      : fleet_(fleet), progress_(&progress), copy_made_(std::move(copy_made)) {}
 
-  // Adds holders to the segments, those of earlier calls too. False if some segment still has too
+  // Adds holders to the segments. False if some segment still has too
   // few. Then `failed` has been told of the holders that are to blame, and the exchange must go on.
   // None is to blame until the calls have got no further for `patience`.
   // Throws kExhausted if the copies do not fit on the disks.
@@ -43,12 +45,12 @@ class Replicator {
 
   Fleet fleet_;
   ShuffleProgress* progress_;
+  CopyMade copy_made_;
   Instant began_ = fleet_.host.Now();
   Copier copier_{fleet_};
   std::optional<Instant> full_since_;
-  size_t lacked_ = 0;                       // Segments, after the last round.
-  Instant moved_;                           // When that number last changed.
-  std::map<std::string, pb::Blob> copied_;  // By name.
+  size_t lacked_ = 0;  // Segments, after the last round.
+  Instant moved_;      // When that number last changed.
 };
 
 }  // namespace eshuf

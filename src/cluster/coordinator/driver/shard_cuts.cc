@@ -9,7 +9,7 @@
 
 #include "cluster/coordinator/documents/steps.h"
 #include "cluster/protocol/coding.h"
-#include "cluster/protocol/exchange.pb.h"
+#include "cluster/protocol/intervals.h"
 #include "cluster/protocol/timing.h"
 #include "cluster/store/failover.h"
 #include "records/order/shards.h"
@@ -25,32 +25,26 @@ constexpr size_t kCallsForEachHolder = 4;
 constexpr size_t kErrandsAtOnceMin = 256;
 constexpr size_t kErrandsAtOnceMax = 2048;  // To begin more would hold up the event loop.
 
-// The places in one segment where shards end, short of its own end.
-struct Cuts {
+struct Question {
   const pb::Segment* segment = nullptr;
-  std::vector<uint64_t> records;
-  pb::SegmentCuts found;
-
-  [[nodiscard]] std::span<const uint64_t> left() const {
-    return std::span(records).subspan(found.offsets_size());
-  }
+  CutsInSegment* cuts = nullptr;
 };
 
 // Segments with the same holders, which are asked about together. They are several only if one call
 // takes all their cuts.
 struct Errand {
-  std::vector<Cuts*> segments;
+  std::vector<Question> segments;
   size_t cuts = 0;
   size_t earlier = 0;                // Errands to those holders.
   std::shared_ptr<Semaphore> turns;  // Of all errands to them.
 };
 
 Task<> AskHolder(Fleet fleet, const Errand& errand, pb::Peer holder, Duration timeout) {
-  while (!errand.segments.front()->left().empty()) {
+  while (!errand.segments.front().cuts->left().empty()) {
     pb::CutSegments request;
-    for (const Cuts* cuts : errand.segments) {
+    for (const auto [segment, cuts] : errand.segments) {
       pb::CutSegment& one = *request.add_segments();
-      *one.mutable_segment() = *cuts->segment;
+      *one.mutable_segment() = *segment;
       const auto records = cuts->left() | std::views::take(kCutsPerCall);
       one.mutable_records()->Add(records.begin(), records.end());
     }
@@ -59,8 +53,8 @@ Task<> AskHolder(Fleet fleet, const Errand& errand, pb::Peer holder, Duration ti
                             &pb::SegmentCuts::offsets_size)) {
       throw Error(ErrorKind::kUnavailable, "a worker did not give the cuts that it was asked for");
     }
-    for (int index = 0; Cuts * cuts : errand.segments)
-      cuts->found.MergeFrom(reply.segments(index++));
+    for (int index = 0; const Question& asked : errand.segments)
+      asked.cuts->found.MergeFrom(reply.segments(index++));
   }
 }
 
@@ -77,7 +71,7 @@ Task<> ThrowOnceUnwell(Fleet fleet, WorkerId holder, Duration patience) {
 Task<> FindCuts(Fleet fleet, const Errand& errand, CutPatience patience,
                 const HolderFailed& failed) {
   const Semaphore::Permit turn = co_await errand.turns->Acquire();
-  const pb::Blob& first = errand.segments.front()->segment->blob();
+  const pb::Blob& first = errand.segments.front().segment->blob();
   Failover failover(first.name(), fleet.roster.Holders(first),
                     {.stall = patience.if_well / 4, .silence = patience.if_well});
   const auto ask = [&](const pb::Peer& holder, Duration timeout) {
@@ -85,41 +79,43 @@ Task<> FindCuts(Fleet fleet, const Errand& errand, CutPatience patience,
                 ThrowOnceUnwell(fleet, WorkerId(holder.id()), patience.if_unwell));
   };
   if ((co_await Try(failover.Run(ask))).ok()) co_return;
-  for (const Cuts* cuts : errand.segments) {
-    for (const WorkerId holder : HoldersOf(first)) failed(*cuts->segment, holder);
+  for (const auto [segment, cuts] : errand.segments) {
+    for (const WorkerId holder : HoldersOf(first)) failed(*segment, holder);
   }
 }
 
 // The holders take turns.
-std::vector<Errand> PlanErrands(std::span<Cuts> all) {
+std::vector<Errand> PlanErrands(std::span<const pb::Segment> segments,
+                                std::span<CutsInSegment> all) {
   std::vector<Errand> errands;
   std::map<std::vector<uint64_t>, size_t> latest;  // By holders.
-  for (Cuts& cuts : all) {
-    if (cuts.records.empty()) continue;
-    const auto& holders = cuts.segment->blob().holders();
+  for (auto segment = segments.begin(); CutsInSegment & cuts : all) {
+    const Question question{&*segment++, &cuts};
+    if (cuts.left().empty()) continue;
+    const auto& holders = question.segment->blob().holders();
     const auto [entry, is_first] = latest.try_emplace({holders.begin(), holders.end()});
     size_t& index = entry->second;
-    if (is_first || errands[index].cuts + cuts.records.size() > kCutsPerCall) {
+    if (is_first || errands[index].cuts + cuts.left().size() > kCutsPerCall) {
       errands.push_back(
           is_first ? Errand{.turns = std::make_shared<Semaphore>(kCallsForEachHolder)}
                    : Errand{.earlier = errands[index].earlier + 1, .turns = errands[index].turns});
       index = errands.size() - 1;
     }
-    errands[index].segments.push_back(&cuts);
-    errands[index].cuts += cuts.records.size();
+    errands[index].segments.push_back(question);
+    errands[index].cuts += cuts.left().size();
   }
   std::ranges::sort(errands, {}, &Errand::earlier);
   return errands;
 }
 
-std::vector<Cuts> PlaceCuts(std::span<const pb::Segment> segments, uint64_t shards) {
+std::vector<CutsInSegment> PlaceCuts(std::span<const pb::Segment> segments, uint64_t shards) {
   uint64_t records = 0;
   for (const pb::Segment& segment : segments) records += segment.digest().records();
-  std::vector<Cuts> cuts(segments.size());
+  std::vector<CutsInSegment> cuts(segments.size());
   uint64_t first = 0;
   uint64_t shard = 1;
   for (size_t index = 0; index < segments.size(); ++index) {
-    cuts[index].segment = &segments[index];
+    cuts[index].cells = CellsOf(segments[index]);
     const uint64_t end = first + segments[index].digest().records();
     for (; shard < shards && ShardStart(records, shard, shards) < end; ++shard) {
       cuts[index].records.push_back(ShardStart(records, shard, shards) - first);
@@ -129,8 +125,18 @@ std::vector<Cuts> PlaceCuts(std::span<const pb::Segment> segments, uint64_t shar
   return cuts;
 }
 
-std::vector<pb::Shard> JoinSlices(std::span<const pb::Segment> segments, std::span<const Cuts> cuts,
-                                  uint64_t shard_count) {
+// The same cells have the same records, whoever has made them. Both lists are in order.
+void KeepFound(std::vector<CutsInSegment> earlier, std::span<CutsInSegment> all) {
+  for (auto old = earlier.begin(); CutsInSegment & cuts : all) {
+    while (old != earlier.end() && old->cells < cuts.cells) ++old;
+    if (old != earlier.end() && old->cells == cuts.cells && old->records == cuts.records) {
+      cuts.found = std::move(old->found);
+    }
+  }
+}
+
+std::vector<pb::Shard> JoinSlices(std::span<const pb::Segment> segments,
+                                  std::span<const CutsInSegment> cuts, uint64_t shard_count) {
   std::vector<pb::Shard> shards(shard_count);
   auto shard = shards.begin();
   for (size_t index = 0; index < segments.size(); ++index) {
@@ -153,29 +159,34 @@ std::vector<pb::Shard> JoinSlices(std::span<const pb::Segment> segments, std::sp
 
 }  // namespace
 
-Task<std::optional<std::vector<pb::Shard>>> CutShards(Fleet fleet,
-                                                      std::span<const pb::Segment> segments,
-                                                      uint64_t shards, CutPatience patience,
-                                                      HolderFailed failed) {
-  std::vector<Cuts> cuts;
+Task<std::optional<std::vector<pb::Shard>>> ShardCutter::Cut(std::span<const pb::Segment> segments,
+                                                             uint64_t shards, CutPatience patience,
+                                                             HolderFailed failed) {
+  Host& host = fleet_.host;
   std::vector<Errand> errands;
-  co_await OffloadIfMany(fleet.host, segments.size() + shards, [&] {
-    cuts = PlaceCuts(segments, shards);
-    errands = PlanErrands(cuts);
+  co_await OffloadIfMany(host, segments.size() + shards, [&] {
+    std::vector<CutsInSegment> earlier = std::exchange(cuts_, PlaceCuts(segments, shards));
+    KeepFound(std::move(earlier), cuts_);
+    errands = PlanErrands(segments, cuts_);
   });
   const size_t at_once =
-      std::clamp(fleet.roster.members().size(), kErrandsAtOnceMin, kErrandsAtOnceMax);
-  co_await ForEach(fleet.host, errands.size(), at_once,
-                   [&](size_t index) { return FindCuts(fleet, errands[index], patience, failed); });
-  if (!std::ranges::all_of(cuts, [](const Cuts& one) { return one.left().empty(); })) {
+      std::clamp(fleet_.roster.members().size(), kErrandsAtOnceMin, kErrandsAtOnceMax);
+  co_await ForEach(host, errands.size(), at_once, [&](size_t index) {
+    return FindCuts(fleet_, errands[index], patience, failed);
+  });
+  if (!std::ranges::all_of(cuts_, [](const CutsInSegment& one) { return one.left().empty(); })) {
     co_return std::nullopt;
   }
   std::vector<pb::Shard> joined;
-  co_await OffloadIfMany(fleet.host, segments.size() + shards, [&] {
+  co_await OffloadIfMany(host, segments.size() + shards, [&] {
     errands.clear();
-    joined = JoinSlices(segments, std::exchange(cuts, {}), shards);
+    joined = JoinSlices(segments, cuts_, shards);
   });
   co_return joined;
+}
+
+Task<> ShardCutter::Forget() {
+  co_await OffloadIfMany(fleet_.host, cuts_.size(), [this] { cuts_.clear(); });
 }
 
 }  // namespace eshuf

@@ -9,8 +9,10 @@
 #include <vector>
 
 #include "cluster/coordinator/documents/fleet.h"
+#include "cluster/protocol/exchange.pb.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/stored.pb.h"
+#include "shuffle/cells.h"
 
 namespace eshuf {
 
@@ -21,11 +23,35 @@ struct CutPatience {
   Duration if_unwell;  // So long a call may take if its holder is silent, or has a failing disk.
 };
 
-// No value if some segment's holders all failed, or outlasted the patience. `failed` hears of each
-// that did.
-Task<std::optional<std::vector<pb::Shard>>> CutShards(Fleet fleet,
-                                                      std::span<const pb::Segment> segments,
-                                                      uint64_t shards, CutPatience patience,
-                                                      HolderFailed failed);
+// The places in one segment where shards end, short of its own end.
+struct CutsInSegment {
+  CellRange cells;
+  std::vector<uint64_t> records;
+  pb::SegmentCuts found;
+
+  [[nodiscard]] std::span<const uint64_t> left() const {
+    return std::span(records).subspan(found.offsets_size());
+  }
+};
+
+// For one epoch. It keeps the cuts that it has found, also if it is cancelled, so that after a loss
+// it asks only about the segments that are new.
+class ShardCutter {
+ public:
+  explicit ShardCutter(Fleet fleet) : fleet_(fleet) {}
+
+  // No value if some segment's holders all failed, or outlasted the patience. `failed` hears of
+  // each that did.
+  Task<std::optional<std::vector<pb::Shard>>> Cut(std::span<const pb::Segment> segments,
+                                                  uint64_t shards, CutPatience patience,
+                                                  HolderFailed failed);
+
+  // Frees what it keeps, which for a large epoch takes too long for the event loop.
+  Task<> Forget();
+
+ private:
+  Fleet fleet_;
+  std::vector<CutsInSegment> cuts_;  // For each segment of the last call.
+};
 
 }  // namespace eshuf

@@ -49,6 +49,8 @@ class ShardCuts : public testing::Test {
     while (records_.size() < first + count) records_.push_back(std::to_string(records_.size()));
     const std::string bytes = Joined(first, records_.size());
     pb::Segment& segment = segments_.emplace_back();
+    segment.set_begin(segments_.size() - 1);
+    segment.set_end(segments_.size());
     segment.mutable_blob()->set_name(std::to_string(first));
     segment.mutable_blob()->mutable_holders()->Add(holders.begin(), holders.end());
     segment.mutable_digest()->set_records(count);
@@ -67,7 +69,7 @@ class ShardCuts : public testing::Test {
       failures_.emplace_back(segment.blob().name(), holder);
     };
     return cluster_.host->Run(
-        CutShards(cluster_.fleet(), segments_, shards, {.if_well = 2s, .if_unwell = 2s}, failed));
+        cutter_.Cut(segments_, shards, {.if_well = 2s, .if_unwell = 2s}, failed));
   }
 
   void ExpectSlicesOfAllRecords(uint64_t count) {
@@ -82,6 +84,7 @@ class ShardCuts : public testing::Test {
   }
 
   TestFleet cluster_;
+  ShardCutter cutter_{cluster_.fleet()};
   int calls_ = 0;
   std::vector<std::string> records_;
   std::vector<pb::Segment> segments_;
@@ -110,6 +113,16 @@ TEST_F(ShardCuts, AreNotGuessedIfAllHoldersFail) {
   AddSegment(10, {kFailingHolder});
   EXPECT_FALSE(Cut(3).has_value());
   EXPECT_THAT(failures_, testing::ElementsAre(testing::Pair("10", kFailingHolder)));
+}
+
+TEST_F(ShardCuts, AreSoughtAgainOnlyWhereTheyWereNotFound) {
+  AddSegment(10, {kHolder});
+  AddSegment(10, {kFailingHolder});
+  EXPECT_FALSE(Cut(3).has_value());
+  segments_[0].mutable_blob()->set_holders(0, kFailingHolder);
+  segments_[1].mutable_blob()->set_holders(0, kHolder);
+  ExpectSlicesOfAllRecords(3);
+  EXPECT_EQ(calls_, 2);
 }
 
 }  // namespace

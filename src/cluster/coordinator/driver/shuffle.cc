@@ -2,14 +2,18 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include "cluster/coordinator/documents/steps.h"
 #include "cluster/coordinator/driver/exchange_driver.h"
 #include "cluster/coordinator/driver/plan.h"
 #include "cluster/coordinator/driver/replicator.h"
+#include "cluster/coordinator/driver/safekeeper.h"
 #include "cluster/coordinator/driver/shard_cuts.h"
+#include "cluster/protocol/timing.h"
 #include "cluster/protocol/waves.h"
 #include "records/order/mixture.h"
 #include "records/order/shards.h"
@@ -74,14 +78,22 @@ class Shuffler {
         spec_(&spec),
         plan_(&plan),
         progress_(&progress),
+        keeper_(fleet, plan.slots.bytes(), std::bind_front(&Shuffler::AddHolder, this)),
         driver_(fleet, plan,
-                {.ranges = CutEvenly({.end = spec.cells}, spec.cells, plan.sizing.order_tasks)},
+                {.ranges = CutEvenly({.end = spec.cells}, spec.cells, plan.sizing.order_tasks),
+                 .on_made = std::bind_front(&Safekeeper::NoteMade, &keeper_)},
                 surveys),
-        replicator_(fleet, progress) {}
+        replicator_(fleet, progress, std::bind_front(&Shuffler::AddHolder, this)) {
+    for (const auto& [worker, found] : surveys) {
+      for (const pb::Segment& segment : found.segments()) keeper_.AddHolder(segment, worker->id());
+    }
+  }
 
   // Makes whatever segments are missing.
   Task<> Exchange() {
     const Instant began = fleet_.host.Now();
+    TaskGroup leavers(fleet_.host);
+    leavers.Spawn(LetLeaversGo());
     Result<std::vector<pb::Segment>> made = co_await Try(driver_.Run(*progress_));
     exchange_time_ += fleet_.host.Now() - began;
     // After a conflict the tasks are another driver's.
@@ -95,11 +107,15 @@ class Shuffler {
   // Makes the copies that the commit needs, and finds where the shards end. False if a segment's
   // holder has failed meanwhile.
   Task<bool> PrepareCommit() {
+    bool all_held = true;
+    for (pb::Segment& segment : segments_) all_held &= ListHoldersThatCount(segment);
+    if (!all_held) co_return false;
     CopyGoal goal;
     if (spec_->copy_goal) goal = co_await spec_->copy_goal(segments_.size());
     // Among slow workers, a copy that fails says little of its source.
     const Duration patience = std::min(exchange_time_, kSlacksForCopies * driver_.slack());
-    if (!co_await replicator_.Run(segments_, goal, patience, dropper())) co_return false;
+    const HolderFailed failed = std::bind_front(&Shuffler::DropHolder, this);
+    if (!co_await replicator_.Run(segments_, goal, patience, failed)) co_return false;
     shards_.reset();
     co_await Race(fleet_.host, Cut(), driver_.UntilIncomplete());
     co_return shards_.has_value();
@@ -109,6 +125,8 @@ class Shuffler {
   Task<pb::Epoch> Finish() {
     CHECK(shards_.has_value());
     const std::vector<pb::Shard>& shards = *shards_;
+    co_await keeper_.Finish();
+    co_await cutter_.Forget();
     co_await driver_.Finish();
     pb::Epoch epoch = EpochOf(*spec_);
     plan_->coding.AddTo(epoch);
@@ -136,28 +154,68 @@ class Shuffler {
     const HolderFailed failed = [this, patience = cut_patience_](const pb::Segment& segment,
                                                                  WorkerId holder) {
       cut_patience_ = std::min(2 * patience, kCutPatienceMax);  // The next may be no quicker.
-      driver_.DropHolder(CellsOf(segment), holder);
+      DropHolder(segment, holder);
     };
     // To make a holder's segments again takes another reading of the input, so that is worth
     // waiting.
     const Duration least = cut_patience_ + driver_.slack();
     const CutPatience patience{.if_well = (2 * least) + std::min(exchange_time_, kCutPatienceMax),
                                .if_unwell = least};
-    shards_ = co_await CutShards(fleet_, segments_, count, patience, failed);
+    shards_ = co_await cutter_.Cut(segments_, count, patience, failed);
   }
 
-  HolderFailed dropper() {
-    return [this](const pb::Segment& segment, WorkerId holder) {
-      driver_.DropHolder(CellsOf(segment), holder);
-    };
+  void AddHolder(const pb::Segment& segment, WorkerId holder) {
+    driver_.AddHolder(segment, holder);
+    keeper_.AddHolder(segment, holder);
+  }
+
+  void DropHolder(const pb::Segment& segment, WorkerId holder) {
+    driver_.DropHolder(CellsOf(segment), holder);
+    keeper_.DropHolder(segment, holder);
+  }
+
+  // A worker with notice need not stay for a job that has neither a task nor a last copy on it.
+  Task<> LetLeaversGo() {
+    std::set<WorkerId>& let_go = progress_->let_go;
+    while (true) {
+      co_await fleet_.host.Sleep(kHeartbeatInterval);
+      for (const auto& [id, member] : fleet_.roster.members()) {
+        if (member.takes_work()) let_go.erase(id);
+        if (member.duty == Duty::kLeaves && member.live && !let_go.contains(id) &&
+            !driver_.HasTasksOn(id) && !keeper_.DependsOn(id)) {
+          let_go.insert(id);
+        }
+      }
+    }
+  }
+
+  // Leaves out the holders that are silent or have been let go. False if that leaves none, and the
+  // segment must be made again.
+  bool ListHoldersThatCount(pb::Segment& segment) {
+    const std::set<WorkerId>& let_go = progress_->let_go;
+    if (let_go.empty() && segment.blob().holders_size() == 1) return true;
+    std::vector<WorkerId> at_hand;
+    std::vector<WorkerId> silent;  // They may have answered the job, though they are not heard.
+    for (const WorkerId holder : HoldersOf(segment.blob())) {
+      if (let_go.contains(holder)) continue;
+      (fleet_.IsAtHand(*fleet_.roster.Find(holder)) ? at_hand : silent).push_back(holder);
+    }
+    const std::vector<WorkerId>& holders = at_hand.empty() ? silent : at_hand;
+    if (holders.empty()) {
+      for (const WorkerId holder : HoldersOf(segment.blob())) DropHolder(segment, holder);
+    }
+    segment.mutable_blob()->mutable_holders()->Assign(holders.begin(), holders.end());
+    return !holders.empty();
   }
 
   Fleet fleet_;
   const ShuffleSpec* spec_;
   Plan* plan_;
   ShuffleProgress* progress_;
+  Safekeeper keeper_;
   ExchangeDriver driver_;
   Replicator replicator_;
+  ShardCutter cutter_{fleet_};
   std::vector<pb::Segment> segments_;
   std::optional<std::vector<pb::Shard>> shards_;
   Duration cut_patience_ = 2s;

@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -76,6 +77,9 @@ struct ShuffleProgress {
   std::string waiting_for;                  // Why nothing moves, if that is known.
   bool ending = false;                      // The write that ends the job has begun.
   std::optional<pb::AwaitedInput> awaited;  // Once the shuffle has been given up for want of it.
+
+  // The workers with notice that the job no longer needs. Its commit counts no copy on them.
+  std::set<WorkerId> let_go;
 
   // Each change of phase, in order. A fault may bring back an earlier phase.
   std::vector<std::pair<std::string, Instant>> entered;

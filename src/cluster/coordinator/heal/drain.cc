@@ -5,6 +5,8 @@
 
 #include "cluster/coordinator/catalog/closed_teams.h"
 #include "cluster/coordinator/catalog/keys.h"
+#include "cluster/protocol/control.pb.h"
+#include "runtime/base/task_group.h"
 
 namespace eshuf {
 namespace {
@@ -62,6 +64,7 @@ Task<> DrainWatch::Update() {
   // begins.
   const Dependence before = co_await check_(workers);
   const Writers writers = co_await ListWriters();
+  const LetGo let_go = co_await AskJobs();
   const Dependence dependence = co_await check_(workers);
   // After the checks, which may have copied such data to workers that had none.
   const std::set<std::string> in_doubt = co_await newer_data_->Update();
@@ -91,6 +94,9 @@ Task<> DrainWatch::Update() {
     const bool loads_are_saved = is_notice && checked_from > state.began + kLoadsHearOfDrains;
     Writers older = StillAwaited(state.older_writers.value_or(writers), writers,
                                  /*loads=*/!loads_are_saved, /*others=*/!awaits_only_loads);
+    std::erase_if(older, [&](const auto& writer) {
+      return is_notice && let_go.contains({id, writer.first});
+    });
     if (!older.empty()) state.waits_for = older.begin()->second + " to end";
     state.older_writers = std::move(older);
   }
@@ -127,6 +133,29 @@ Task<Writers> DrainWatch::ListWriters() {
   const MetaListing rebuilds = co_await meta.List(kRebuildKeys, 0);
   for (const MetaEntry& entry : rebuilds.entries) writers[entry.key] = "a rebuild";
   co_return writers;
+}
+
+Task<DrainWatch::LetGo> DrainWatch::AskJobs() {
+  LetGo let_go;
+  if (!coordinator_->fleet.roster.AnyLeaves()) co_return let_go;
+  TaskGroup calls(coordinator_->host);
+  for (const auto& [id, job] : board_->jobs()) {
+    const std::optional<pb::Peer> driver = board_->PeerOf(job.driver());
+    if (job.state() == pb::JobRecord::RUNNING && driver) calls.Spawn(AskJob(id, *driver, let_go));
+  }
+  co_await calls.Join();
+  co_return let_go;
+}
+
+Task<> DrainWatch::AskJob(JobId job, pb::Peer driver, LetGo& let_go) {
+  pb::WatchJob watch;
+  watch.set_job(job);
+  Result<pb::JobProgress> progress = co_await Try(
+      coordinator_->fleet.rpc.Ask<pb::JobProgress>(driver, watch, kColleagueProbePatience));
+  if (!progress.ok()) co_return;
+  for (const uint64_t worker : progress.value().let_go()) {
+    let_go.emplace(IdText(worker), keys::Of(keys::kActive, job));
+  }
 }
 
 std::string DrainWatch::WhyNeeded(const std::string& id, bool is_notice,

@@ -11,6 +11,7 @@
 #include "cluster/coordinator/heal/loss_watch.h"
 #include "cluster/coordinator/heal/newer_data.h"
 #include "cluster/coordinator/heal/report.h"
+#include "cluster/coordinator/jobs/board.h"
 #include "cluster/protocol/load_timing.h"
 #include "runtime/base/task.h"
 
@@ -25,8 +26,12 @@ class DrainWatch {
   // Checks all data of these workers that is recorded when it is called.
   using Check = std::function<Task<Dependence>(std::set<WorkerId>)>;
 
-  DrainWatch(CoordinatorContext& coordinator, NewerDataWatch& newer_data, Check check)
-      : coordinator_(&coordinator), newer_data_(&newer_data), check_(std::move(check)) {}
+  DrainWatch(CoordinatorContext& coordinator, const Board& board, NewerDataWatch& newer_data,
+             Check check)
+      : coordinator_(&coordinator),
+        board_(&board),
+        newer_data_(&newer_data),
+        check_(std::move(check)) {}
 
   Task<> Update();
 
@@ -34,13 +39,19 @@ class DrainWatch {
   [[nodiscard]] bool AnyWaits() const;
 
  private:
+  // Workers with notice, each with the key of a job that no longer needs it.
+  using LetGo = std::set<std::pair<std::string, std::string>>;
+
   Task<> FollowDrains();
   Task<bool> AwaitsRestore();
   Task<Writers> ListWriters();
+  Task<LetGo> AskJobs();
+  Task<> AskJob(JobId job, pb::Peer driver, LetGo& let_go);
   [[nodiscard]] std::string WhyNeeded(const std::string& id, bool is_notice,
                                       const Dependence& dependence) const;
 
   CoordinatorContext* coordinator_;
+  const Board* board_;
   NewerDataWatch* newer_data_;
   Check check_;
   LossWatch losses_;

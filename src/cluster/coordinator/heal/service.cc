@@ -85,7 +85,7 @@ class Rounds {
         board_(&board),
         healer_{.coordinator = coordinator, .rebuilder = rebuilder},
         agenda_(&healer_.agenda),
-        drains_(coordinator, newer_data_, std::bind_front(&Rounds::CheckDataOf, this)),
+        drains_(coordinator, board, newer_data_, std::bind_front(&Rounds::CheckDataOf, this)),
         reports_(*host_, *meta_) {}
 
   // Returns once a coordinator that hears more workers wants to take over.

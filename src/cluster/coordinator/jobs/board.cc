@@ -99,6 +99,14 @@ void Board::Apply(JobId id, const std::optional<pb::JobRecord>& job) {
   changed_.NotifyAll();
 }
 
+std::optional<pb::Peer> Board::PeerOf(uint64_t coordinator) const {
+  const auto found = coordinators_.find(coordinator);
+  if (found == coordinators_.end()) return std::nullopt;
+  pb::Peer peer;
+  peer.set_address(found->second->address());
+  return peer;
+}
+
 bool Board::HasLargeJobRunning() const {
   return std::ranges::any_of(jobs_, [](const auto& entry) {
     return entry.second.state() == pb::JobRecord::RUNNING && entry.second.large();

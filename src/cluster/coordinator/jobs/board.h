@@ -49,6 +49,7 @@ class Board {
   // Their jobs are left out, so that no coordinator runs them.
   [[nodiscard]] const std::set<std::string>& closed_teams() const { return closed_teams_; }
   [[nodiscard]] bool HasLargeJobRunning() const;
+  [[nodiscard]] std::optional<pb::Peer> PeerOf(uint64_t coordinator) const;  // If it is present.
   [[nodiscard]] int64_t revision() const { return revision_; }
   [[nodiscard]] uint64_t looks() const { return looks_ended_; }  // Grows with each one.
 

@@ -175,11 +175,7 @@ bool Presence::IsJanitor() const {
 }
 
 std::optional<pb::Peer> Presence::PeerOf(uint64_t incarnation) const {
-  const auto found = board_->coordinators().find(incarnation);
-  if (found == board_->coordinators().end()) return std::nullopt;
-  pb::Peer peer;
-  peer.set_address(found->second->address());
-  return peer;
+  return board_->PeerOf(incarnation);
 }
 
 void Presence::Nudge(uint64_t incarnation) {
