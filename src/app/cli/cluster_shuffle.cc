@@ -16,6 +16,7 @@
 #include "app/cli/steps.h"
 #include "app/launch/machine.h"
 #include "cluster/client/exclusions.h"
+#include "cluster/client/load/coding_choice.h"
 #include "cluster/coordinator/catalog/records.h"
 #include "local/mixer.h"
 #include "records/files/storage.h"
@@ -39,8 +40,11 @@ using Json = nlohmann::json;
 constexpr double kLoadEnd = 0.4;
 constexpr double kJobEnd = 0.6;
 
-// Ends the name of a dataset that has the usual copies, since the workers cannot read its files.
-constexpr std::string_view kStoredSuffix = "-stored";
+// A dataset's name ends in the way in which it is kept: as a cache whose records are not coded, as
+// a usual cache, or with the usual copies since the workers cannot read its files.
+constexpr const char* kPlain = "-plain";
+constexpr const char* kCached = "-cached";
+constexpr const char* kStored = "-stored";
 
 enum class Folder : uint8_t { kEmpty, kUnfinished, kFinished };
 
@@ -102,7 +106,7 @@ class ClusterShuffle {
       sources_[file.source()].inputs.files.emplace_back(file).clear_source();
       has_pipes_ |= file.stream();
     }
-    for (Source& source : sources_) source.dataset = holdings_.DatasetName(source.inputs);
+    for (Source& source : sources_) source.stem = holdings_.DatasetName(source.inputs);
   }
 
   LocalShuffleResult Shuffle(bool seed_is_drawn) {
@@ -114,7 +118,7 @@ class ClusterShuffle {
     }
     try {
       MakeRoom();
-      Load();
+      LoadWhereItFits();
       const Json job = RunJob();
       bar_->BeginStep(kJobEnd, 1);
       ExportJob(
@@ -133,15 +137,14 @@ class ClusterShuffle {
   LocalShuffleResult Preview() {
     const std::set<std::string> earlier = holdings_.DatasetNames();
     try {
-      Load();
-      SettleMixture();
+      LoadWhereItFits();
     } catch (const Error&) {
       holdings_.RemoveDatasetsBut(earlier);
       throw;
     }
     holdings_.RemoveDatasetsBut(earlier);
     result_.sources = mixer_->Expected();
-    result_.plan = LikelyPlan();
+    result_.plan = PlanOutput(options_, format_, likely_);
     *result_.plan.mutable_mix() = mixer_->mix();
     return result_;
   }
@@ -149,7 +152,8 @@ class ClusterShuffle {
  private:
   struct Source {
     Inputs inputs;
-    std::string dataset{};
+    std::string stem{};
+    std::string dataset{};  // The stem, and the way in which it is kept.
   };
 
   [[nodiscard]] std::vector<std::string> Datasets() const {
@@ -165,79 +169,112 @@ class ClusterShuffle {
     throw Occupied(path_, "an unfinished shuffle of other inputs or with other flags");
   }
 
+  // What an earlier run has called the source's dataset, or "".
+  [[nodiscard]] std::string EarlierName(const Source& source) const {
+    for (const char* way : {kStored, kCached, kPlain}) {
+      if (!holdings_.Dataset(source.stem + way).is_null()) return source.stem + way;
+    }
+    return "";
+  }
+
   // Removes what was loaded from inputs that have changed since.
   void MakeRoom() {
     if (holdings_.empty()) return;
     std::set<std::string> own;
-    for (const Source& source : sources_) {
-      const std::string stored = source.dataset + std::string(kStoredSuffix);
-      own.insert({source.dataset, stored});
-      if (holdings_.Dataset(source.dataset).is_null() && holdings_.Dataset(stored).is_null())
-        RequireNoOtherExport();
-    }
+    for (const Source& source : sources_) own.insert(EarlierName(source));
+    if (own.contains("")) RequireNoOtherExport();
     if (folder_ == Folder::kEmpty) holdings_.RemoveDatasetsBut(own);
   }
 
-  void Load() {
+  // The size of the records is a guess until they are loaded, and so is that of a mixture. If they
+  // turn out too large to stay plain, they are loaded again.
+  void LoadWhereItFits() {
+    uint64_t record_bytes = 0;
+    for (const Source& source : sources_) record_bytes += RecordBytesLikelyMax(source.inputs);
+    const auto disks = [this] { return cluster_.Run(FetchDiskCapacity(cluster_.api())); };
+    const auto may_begin_anew = [this] {
+      const auto is_plain = [](const Source& source) { return source.dataset.ends_with(kPlain); };
+      return std::ranges::any_of(sources_, is_plain) && !holdings_.HasJobs() && !has_pipes_;
+    };
+    try {
+      const DiskCapacity before = disks();
+      // What an earlier run has loaded takes some of the room already.
+      if (holdings_.empty() && !has_pipes_) plain_bytes_left_ = PlainBytesMax(before);
+      Load(CodingPaysForOneEpoch(before, record_bytes) ? kCached : kPlain);
+      if (!may_begin_anew() || HasRoomForEpoch(disks(), likely_.bytes)) return;
+    } catch (const Error& error) {
+      if (error.kind() != ErrorKind::kExhausted || !may_begin_anew()) throw;
+    }
+    bar_->Say(
+        "The disks are too small for the plain records, so they are loaded again, compressed");
+    holdings_.RemoveDatasetsBut({});
+    result_.skipped = {};
+    result_.knows_skipped = true;
+    Load(kCached);
+  }
+
+  void Load(const char* way) {
     double total = 1;
     for (const Source& source : sources_) total += static_cast<double>(FileBytes(source.inputs));
     for (double done = 0; Source & source : sources_) {
       const double before =
           std::exchange(done, done + static_cast<double>(FileBytes(source.inputs)));
       bar_->BeginStep(kLoadEnd * before / total, kLoadEnd * done / total);
-      LoadSource(source);
-    }
-  }
-
-  // The files are the durable copy, if the workers can read them.
-  void LoadSource(Source& source) {
-    const std::string stored = source.dataset + std::string(kStoredSuffix);
-    if (holdings_.Dataset(stored).is_null()) {
+      source.dataset = EarlierName(source);
+      if (source.dataset.empty()) source.dataset = source.stem + way;
       try {
-        return LoadDataset(source, /*cache=*/true);
+        LoadDataset(source);
       } catch (const Error& error) {
-        if (!IsRefusalOfCache(error, format_)) throw;
+        if (source.dataset.ends_with(kStored) || !IsRefusalOfCache(error, format_)) throw;
+        source.dataset = source.stem + kStored;
+        LoadDataset(source);
       }
     }
-    source.dataset = stored;
-    LoadDataset(source, /*cache=*/false);
+    Count();
   }
 
-  void LoadDataset(const Source& source, bool cache) {
+  void LoadDataset(const Source& source) {
     if (const Json earlier = holdings_.Dataset(source.dataset);
         !earlier.is_null() && earlier.at("state") == "ready") {
       result_.knows_skipped = false;
       return;
     }
-    const AddOptions options{.dataset = source.dataset, .cache = cache, .is_own_host = IsOwnHost};
-    const pb::ReadCounts counts =
-        LoadFiles(cluster_, options, source.inputs, /*in_place=*/false, *bar_).counts;
+    AddOptions options{.dataset = source.dataset,
+                       .cache = !source.dataset.ends_with(kStored),
+                       .plain = source.dataset.ends_with(kPlain),
+                       .is_own_host = IsOwnHost};
+    if (options.plain) options.plain_bytes_max = plain_bytes_left_;
+    const AddResult added = LoadFiles(cluster_, options, source.inputs, /*in_place=*/false, *bar_);
+    if (plain_bytes_left_)
+      *plain_bytes_left_ -= std::min(*plain_bytes_left_, added.summary.digest().bytes());
+    const pb::ReadCounts& counts = added.counts;
     result_.skipped.blank_lines += counts.blank_lines_skipped();
     result_.skipped.headers += counts.headers_skipped();
     result_.skipped.members += counts.members_skipped();
     result_.skipped.remainder_bytes += counts.remainder_bytes_skipped();
   }
 
-  // Returns the long lists. A dry run of a job tells what its datasets hold.
-  NumberSets SettleMixture() {
+  // A dry run of a job tells what the datasets hold, and the mixture follows from that.
+  void Count() {
     const Json request{
         {"datasets", Datasets()}, {"seed", "0"}, {"several_sets", true}, {"dry_run", true}};
-    const Json plain = cluster_.Run(cluster_.api().Post("/v1/jobs", request));
+    const Json whole = cluster_.Run(cluster_.api().Post("/v1/jobs", request));
+    likely_ = {.records = whole.at("records"), .bytes = whole.at("bytes")};
+    if (!mixer_) return;
+    counted_.clear();
     for (size_t index = 0; index < sources_.size(); ++index) {
-      const Json& source = plain.at("sources").at(index);
-      counted_.push_back(
-          {.whole = AmountOf(source.at("records"), source.at("bytes")),
-           .fingerprint = StoredId(plain.at("dataset_digests").at(index).get<std::string>())});
+      const Json& source = whole.at("sources").at(index);
+      const std::string digest = whole.at("dataset_digests").at(index);
+      counted_.push_back({.whole = AmountOf(source.at("records"), source.at("bytes")),
+                          .fingerprint = StoredId(digest)});
     }
-    return mixer_->SettleCounted(counted_);
-  }
-
-  [[nodiscard]] pb::OutputPlan LikelyPlan() const {
-    Digest likely;
+    long_lists_.clear();
+    for (auto& [hash, list] : mixer_->SettleCounted(counted_))
+      long_lists_[Hex(hash)] = std::move(list);
+    likely_ = {};
     for (const SourceAmount& source : mixer_->Expected()) {
-      likely.Merge({.records = source.amount.records(), .bytes = source.amount.bytes()});
+      likely_.Merge({.records = source.amount.records(), .bytes = source.amount.bytes()});
     }
-    return PlanOutput(options_, format_, likely);
   }
 
   // A mixture is settled here, as the local command does it, and the job gets its recipe. So
@@ -263,11 +300,7 @@ class ClusterShuffle {
 
   Json RunJob() {
     bar_->BeginStep(kLoadEnd, kJobEnd);
-    NumberSets long_lists;
-    if (mixer_) {
-      for (auto& [hash, list] : SettleMixture()) long_lists[Hex(hash)] = std::move(list);
-      static_cast<void>(LikelyPlan());  // The cluster checks no recipe's count of shards.
-    }
+    PlanOutput(options_, format_, likely_);  // The cluster checks no recipe's count of shards.
     const std::string run = holdings_.RunName(RequestWith(seed_is_drawn_ ? "" : options_.seed));
     const Json earlier = holdings_.Job(run);
     if (earlier.is_null()) RequireNoOtherExport();
@@ -278,7 +311,7 @@ class ClusterShuffle {
     }
     Json request = RequestWith(options_.seed);
     request["run"] = run;
-    Json job = cluster_.Run(SubmitExcluding(cluster_.api(), request, std::move(long_lists)));
+    Json job = cluster_.Run(SubmitExcluding(cluster_.api(), request, std::move(long_lists_)));
     if (!HasEnded(job)) {
       job = cluster_.Run(WaitForJob(cluster_.api(), job.at("job"), /*all_copies=*/false, *bar_));
     }
@@ -328,6 +361,9 @@ class ClusterShuffle {
   std::vector<Source> sources_;  // One for all inputs, unless they are mixed.
   std::optional<Mixer> mixer_;
   std::vector<MixSource> counted_;
+  std::optional<uint64_t> plain_bytes_left_;
+  NumberSets long_lists_;
+  Digest likely_;  // Only the size that the epoch is likely to have.
   LocalShuffleResult result_;
 };
 

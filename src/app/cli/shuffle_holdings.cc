@@ -110,6 +110,7 @@ void ShuffleHoldings::RemoveDatasetsBut(const std::set<std::string>& kept) {
   for (const auto& [name, dataset] : datasets_) {
     if (!is_kept(name)) Remove("/v1/datasets/" + name);
   }
+  Look();
 }
 
 void ShuffleHoldings::RemoveJobsBut(std::string_view kept_run) {
@@ -117,6 +118,7 @@ void ShuffleHoldings::RemoveJobsBut(std::string_view kept_run) {
   for (const Json& job : jobs_) {
     if (job.at("run") != kept_run) Remove("/v1/jobs/" + TextAt(job, "job"));
   }
+  Look();
 }
 
 std::string ShuffleHoldings::RemovalCommands() {

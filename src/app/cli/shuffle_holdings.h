@@ -20,8 +20,8 @@ class ShuffleHoldings {
   // Looks up what earlier runs for this output have left.
   ShuffleHoldings(Connection& cluster, std::string_view output);
 
-  // The name changes with any file's size or version, and with the way in which it is read. A pipe
-  // gets a new name each time.
+  // The beginning of a name, which changes with any file's size or version, and with the way in
+  // which it is read. A pipe gets a new name each time.
   [[nodiscard]] std::string DatasetName(const Inputs& inputs) const;
   [[nodiscard]] std::string RunName(const nlohmann::json& request) const;
 
@@ -32,7 +32,7 @@ class ShuffleHoldings {
   [[nodiscard]] bool HasJobs() const { return !jobs_.empty(); }
   [[nodiscard]] bool empty() const { return datasets_.empty(); }
 
-  // These look again first. A dataset is removed after its jobs.
+  // These look again, before and after. A dataset is removed after its jobs.
   void RemoveDatasetsBut(const std::set<std::string>& kept);
   void RemoveJobsBut(std::string_view kept_run);
 

@@ -117,6 +117,7 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Disk& disk, Listener& rpc_lis
   AddWorkerRoutes(coordinator, presence);
   AddBackupRoutes(coordinator);
   AddOrphanRoutes(coordinator);
+  AddCapacityRoute(coordinator);
 
   TaskGroup services(host);
   services.Spawn(identity.Run());

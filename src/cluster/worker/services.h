@@ -8,6 +8,7 @@
 namespace eshuf {
 
 Task<> ServeBlobs(WorkerContext& worker);
+Task<> ServeDiskSpeed(WorkerContext& worker);
 Task<> ServeStock(WorkerContext& worker);
 Task<> ServeExchange(WorkerContext& worker);
 Task<> ServeLoads(WorkerContext& worker);

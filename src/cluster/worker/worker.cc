@@ -222,6 +222,7 @@ Task<> RunWorker(Host& host, Disk& disk, Listener& rpc_listener, Listener& http_
   services.Spawn(ServeRevocations(worker));
   services.Spawn(ServeFinishedOwners(worker));
   services.Spawn(TestDisk(worker));
+  services.Spawn(ServeDiskSpeed(worker));
   services.Spawn(ScrubBlobs(worker));
   services.Spawn(WatchDiskSpace(worker, disk_silence));
   services.Spawn(CollectGarbage(worker));

@@ -15,6 +15,7 @@
 #include "cluster/protocol/digests.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_blocks.h"
+#include "cluster/protocol/load_timing.h"
 #include "records/s3/location.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
@@ -72,8 +73,10 @@ class Upload {
   Task<AddResult> Run(const AddOptions& options) {
     co_await session_->Renew();
     if (options.is_own_host) co_await session_->FindOwnMachine(options.is_own_host);
-    Result<> outcome =
-        co_await Try(Race(session_->host(), LoadAndSeal(), session_->KeepRenewing()));
+    Task<> beside = options.plain_bytes_max ? Race(session_->host(), session_->KeepRenewing(),
+                                                   UntilTooLarge(*options.plain_bytes_max))
+                                            : session_->KeepRenewing();
+    Result<> outcome = co_await Try(Race(session_->host(), LoadAndSeal(), std::move(beside)));
     if (!outcome.ok()) co_await session_->Abandon(outcome.Is(ErrorKind::kUnavailable));
     outcome.ThrowIfFailed();
     result_.counts = part_->counts;
@@ -84,6 +87,15 @@ class Upload {
   }
 
  private:
+  // Full disks would end the load too, but only after its patience.
+  Task<> UntilTooLarge(uint64_t bytes_max) {
+    while (session_->request().bytes_sent() <= bytes_max &&
+           session_->last_failure().kind() != ErrorKind::kExhausted) {
+      co_await session_->host().Sleep(kRenewalGapMin);
+    }
+    throw Error(ErrorKind::kExhausted, "the disks have too little room for plain records");
+  }
+
   Task<> LoadAndSeal() {
     // Rules judge only new data, so that none can stand in the way of a repair.
     if (session_->sending() && inputs_ != nullptr && inputs_->refusal)
@@ -214,7 +226,7 @@ Task<AddResult> AddFromSource(ApiClient& api, AddOptions options, BatchSource& s
 Task<AddResult> AddFiles(ApiClient& api, AddOptions options, Inputs inputs, bool in_place) {
   if (options.cache) RequireCacheable(inputs);
   PartLoad part(api, RequestFor(options), inputs.format, options);
-  if (in_place) part.dictionary.ChooseNone();
+  if (in_place || options.plain) part.dictionary.ChooseNone();
   const std::unique_ptr<UnitLoader> loader = MakeFileLoader(part, inputs, in_place);
   Upload upload(part, *loader, &inputs, in_place ? HashOfPlaces(inputs) : 0);
   co_return co_await upload.Run(options);

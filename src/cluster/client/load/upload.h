@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -42,6 +43,9 @@ struct AddOptions {
   uint32_t part = 0;
   uint32_t parts = 1;
   bool cache = false;  // Only for AddFiles. See pb::DatasetContents::cached.
+  bool plain = false;  // Only for AddFiles. Records are not coded, even if they would shrink.
+  // With this, the load soon fails with kExhausted if it has more bytes, or if any worker is full.
+  std::optional<uint64_t> plain_bytes_max{};
   // For blocks being compressed and sent. Each core that reads has one more.
   uint64_t pool_bytes = 512 * kMiB;
   std::function<void(uint64_t file_bytes_read)> on_progress;

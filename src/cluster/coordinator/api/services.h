@@ -33,6 +33,7 @@ void AddSharingRoutes(CoordinatorContext& coordinator);
 void AddTeamRoutes(CoordinatorContext& coordinator);
 void AddConfirmationRoute(CoordinatorContext& coordinator);
 void AddWorkerRoutes(CoordinatorContext& coordinator, Presence& presence);
+void AddCapacityRoute(CoordinatorContext& coordinator);
 void AddBackupRoutes(CoordinatorContext& coordinator);
 void AddOrphanRoutes(CoordinatorContext& coordinator);
 
