@@ -63,8 +63,8 @@ def activity(rates: Figures, caps: Caps) -> str:
     causes = {
         "receiving at the link's rate": receives >= FULL,
         "sending at the link's rate": sends >= FULL,
-        "without processor, which its host took": rates["stolen"] >= (1 - FULL) * cores,
-        "computing": rates["cpu"] + rates["stolen"] >= FULL * cores,
+        "computing, or waiting for its host's processor": rates["cpu"] + rates["stolen"]
+        >= FULL * cores,
         "on disk": max(rates["read"], rates["written"]) >= FULL * caps.disk,
         "waiting, with both directions idle": max(sends, receives) < IDLE,
         "waiting for senders": receives < IDLE,
