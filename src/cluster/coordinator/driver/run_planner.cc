@@ -21,6 +21,9 @@ constexpr uint32_t kStripesInHand = 2;
 // A run of very few places still costs its sender about this share of a whole one.
 constexpr double kScanLoad = 0.125;
 
+// Tasks with less than one in so many places do not keep heirs waiting for a wave.
+constexpr uint32_t kLaggardsShare = 8;
+
 // What the list of an open wave takes of every worker's heap, for each of its runs.
 constexpr uint64_t kListedRunBytes = 16;
 
@@ -50,7 +53,8 @@ RunPlanner::RunPlanner(Fleet fleet, Crew& crew, Attempts& attempts, JobBlocks& s
       table_(slots.size(), waves_),
       placer_(fleet, crew, slots, supply, table_, job, sizing),
       window_(std::max(waves_.count(), 1U)),
-      was_ready_(std::max(waves_.count(), 1U)) {
+      was_ready_(std::max(waves_.count(), 1U)),
+      opened_(was_ready_.size()) {
   if (job.has_waves()) {
     outlook_.emplace(fleet.roster, crew, slots, supply);
     // Each one that came later would have them all sent again. In this order, that of the slots,
@@ -114,7 +118,9 @@ bool RunPlanner::Turn(std::vector<uint8_t> needed, PlacesLacking places_lacking)
   return !closed.empty();
 }
 
-// The open waves whose runs lack the places of all tasks that still lack the wave.
+// The open waves that some tasks have missed, and that are to open again for those now. That is so
+// once no other task pulls the wave, or once only a few have long held it open. Those then get the
+// rest of it from the new runs.
 std::vector<uint32_t> RunPlanner::WavesSpent() const {
   std::set<uint64_t> missed;
   for (const Attempt* attempt : attempts_->Orders()) {
@@ -122,15 +128,20 @@ std::vector<uint32_t> RunPlanner::WavesSpent() const {
   }
   std::vector<uint32_t> spent;
   for (const auto [wave, version] : attempts_->bulletin().versions()) {
-    const auto pulls_it = [&](const Attempt* attempt) {
+    if (!missed.contains(version)) continue;
+    const bool is_old = table_.IsReady(wave) && fleet_.host.Now() - opened_[wave] > kDeadAfter;
+    const uint32_t places_max = is_old ? cells_ / kLaggardsShare : 0;
+    uint32_t places = 0;
+    for (const Attempt* attempt : attempts_->Orders()) {
       const pb::TaskStatus& status = attempt->status;
-      return std::cmp_less(wave, status.lacks_wave_size()) &&
-             status.lacks_wave(static_cast<int>(wave)) && crew_->Reachable(attempt->worker) &&
-             std::ranges::count(status.lists_missed(), version) == 0;
-    };
-    if (missed.contains(version) && std::ranges::none_of(attempts_->Orders(), pulls_it)) {
-      spent.push_back(wave);
+      const bool pulls_it = std::cmp_less(wave, status.lacks_wave_size()) &&
+                            status.lacks_wave(static_cast<int>(wave)) &&
+                            crew_->Reachable(attempt->worker) &&
+                            std::ranges::count(status.lists_missed(), version) == 0;
+      places += pulls_it ? attempt->places().size() : 0;
+      if (places > places_max) break;
     }
+    if (places <= places_max) spent.push_back(wave);
   }
   return spent;
 }
@@ -158,6 +169,7 @@ size_t RunPlanner::WavesToOpen() const {
 void RunPlanner::Open(uint32_t wave, bool adopted) {
   table_.Open(wave);
   attempts_->bulletin().Open(wave, adopted);
+  opened_[wave] = fleet_.host.Now();
   new_waves_.insert(wave);
   gaps_to_fill_ = true;
 }

@@ -100,6 +100,7 @@ class RunPlanner {
   std::optional<BlockOutlook> outlook_;  // Unless the job is one wave.
   std::set<uint32_t> new_waves_;  // None of their slots has been given out since they opened.
   std::vector<bool> was_ready_;   // By wave. Its blocks have then been reported on.
+  std::vector<Instant> opened_;   // By wave.
   PlacesLacking places_lacking_;
   std::map<uint32_t, Details> details_;  // By wave, as of the last turn.
 
