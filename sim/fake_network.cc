@@ -268,6 +268,7 @@ Task<std::unique_ptr<Stream>> FakeNetwork::Connect(std::string address) {
   if (listener == peer.listeners_.end()) {
     throw Error(ErrorKind::kUnavailable, "{}: connection refused", address);
   }
+  ++connections_opened;
   co_return listener->second->Admit(*this);
 }
 

@@ -99,6 +99,7 @@ class FakeNetwork final : public Network {
   uint64_t bytes = 0;
   int64_t streams_open = 0;
   int64_t streams_open_max = 0;
+  uint64_t connections_opened = 0;
 
  private:
   friend FakeListener;

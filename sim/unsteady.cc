@@ -131,8 +131,9 @@ class Trial {
   ~Trial() { cluster_.client.Kill(); }
 
   static void PrintHeading() {
-    fmt::print("{:15}{:10}{:>5}{:>9}{:>8}{:>7}{:>7}{:>7}{:>9}  epoch\n", "fleet", "dataset", "seed",
-               "seconds", "ideal", "times", "sent", "read", "written");
+    fmt::print("{:15}{:10}{:>5}{:>9}{:>8}{:>7}{:>7}{:>7}{:>9}{:>7}{:>7}  epoch\n", "fleet",
+               "dataset", "seed", "seconds", "ideal", "times", "sent", "read", "written", "kB",
+               "links");
   }
 
  private:
@@ -140,6 +141,8 @@ class Trial {
     uint64_t sent = 0;
     uint64_t read = 0;  // From disks and from the source.
     uint64_t written = 0;
+    uint64_t writes = 0;  // To sockets.
+    uint64_t connections = 0;
   };
 
   Task<> Run() {
@@ -218,10 +221,14 @@ class Trial {
     }
   }
 
-  [[nodiscard]] Traffic CountTraffic() const {
+  Traffic CountTraffic() {
     CHECK(source_reads_.has_value());
     Traffic traffic{.sent = cluster_.BytesSent(), .read = source_reads_->bytes()};
-    for (const Machine& machine : cluster_.machines) {
+    for (Machine& machine : cluster_.machines) {
+      for (Server& worker : machine.workers) {
+        traffic.writes += worker.process.network().writes;
+        traffic.connections += worker.process.network().connections_opened;
+      }
       if (!machine.hardware) continue;
       traffic.read += machine.hardware->disk_reads.bytes_served;
       traffic.written += machine.hardware->disk_writes.bytes_served;
@@ -229,16 +236,19 @@ class Trial {
     return traffic;
   }
 
-  void PrintFigures(double seconds, const Traffic& before) const {
+  void PrintFigures(double seconds, const Traffic& before) {
     const double ideal =
         IdealSeconds(fleet_, setting_, case_.dataset == "cached-s3" ? share_seconds_ : 0);
     const Traffic after = CountTraffic();
     const auto for_each = [&](uint64_t Traffic::* bytes) {
       return static_cast<double>(after.*bytes - before.*bytes) / data_->records.bytes.size();
     };
-    fmt::print("{:15}{:10}{:5}{:>9.1f}{:>8.1f}{:>7.2f}{:7.2f}{:7.2f}{:9.2f}  ", case_.fleet,
-               case_.dataset, case_.seed, seconds, ideal, seconds / ideal, for_each(&Traffic::sent),
-               for_each(&Traffic::read), for_each(&Traffic::written));
+    fmt::print("{:15}{:10}{:5}{:>9.1f}{:>8.1f}{:>7.2f}{:7.2f}{:7.2f}{:9.2f}{:7.1f}{:7.1f}  ",
+               case_.fleet, case_.dataset, case_.seed, seconds, ideal, seconds / ideal,
+               for_each(&Traffic::sent), for_each(&Traffic::read), for_each(&Traffic::written),
+               2e-3 / for_each(&Traffic::writes),
+               static_cast<double>(after.connections - before.connections) / options_->workers /
+                   options_->workers);
   }
 
   World* world_;
@@ -272,7 +282,9 @@ int Main(int argc, char** argv) {
   CLI::App app(
       "Times a first job on unsteady fleets, in virtual time. Bytes sent, read and written are "
       "the\n"
-      "workers' up to the commit, for each byte of records. It needs 12 times the data in memory.");
+      "workers' up to the commit, for each byte of records. kB is the records\n"
+      "for each write to a socket, and links the connections opened for each pair.\n"
+      "It needs 12 times the data in memory.");
   app.footer(DescribeFleets());
   app.option_defaults()->always_capture_default();
   app.add_option("fleets", options.fleets)->default_str("all")->check(WhyNoFleet);

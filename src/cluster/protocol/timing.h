@@ -29,7 +29,7 @@ inline constexpr size_t kWavesUnreportedMax = 1;
 // How often a puller notes its late pulls, and a driver looks for what is late.
 inline constexpr Duration kReviewInterval = 100ms;
 
-// A source holds a receiver's question for a run that is not made yet for this long.
+// A source holds a pull of runs that are not made yet for this long.
 inline constexpr Duration kRunWait = 1s;
 
 // Each end of a pull gives it up once no byte has moved for this long.
@@ -54,7 +54,7 @@ inline constexpr Duration kKeepAliveInterval = 4s;
 static_assert(LateAfter(kUsualSilenceMin) >= kHeartbeatInterval + kLateMargin);
 static_assert(kStatusWait < kHeartbeatInterval && kReviewInterval < kLateMargin);
 
-// A source that holds a question does not seem cut off.
+// A source that holds a pull does not seem cut off.
 static_assert(LateAfter(kRunWait) < kDeadAfter);
 
 // A dead worker is not tried again before it is missed.

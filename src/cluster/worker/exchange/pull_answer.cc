@@ -10,11 +10,12 @@ namespace {
 Task<> SendPieces(WorkerContext& worker, const JobState& state, const pb::Pull& request,
                   pb::PullReply reply, Channel& channel) {
   PieceReader pieces(state.plan, CellsOf(request));
-  for (const pb::SlotRange& slots : request.runs()) pieces.Add(state.runs.Get(SlotsOf(slots)));
+  for (const SlotRange run : RunsReady(request, reply)) pieces.Add(state.runs.Get(run));
   co_await MoveBytes(worker.host, 0, [&] { reply.set_bytes(pieces.Locate()); });
   const uint64_t bytes = reply.bytes();
-  uint64_t sent = 0;
-  do {
+  // An empty frame would stay unread, and the puller would then give the connection up.
+  if (bytes == 0) co_return co_await channel.Send(reply);
+  for (uint64_t sent = 0; sent < bytes;) {
     const MemoryPool::Grant grant =
         co_await worker.transfers.Take(std::min(worker.memory.SendFrameBytes(), bytes - sent));
     const auto fill = [&](std::span<char> frame) { pieces.Read(frame); };
@@ -22,36 +23,33 @@ Task<> SendPieces(WorkerContext& worker, const JobState& state, const pb::Pull& 
                                                            sent == 0 ? &reply : nullptr, fill);
     worker.counters.bytes_sent += step.wire_bytes;
     sent += step.bytes;
-  } while (sent < bytes);
+  }
 }
 
 }  // namespace
 
 // A puller may hear that a wave has opened again before its source does.
-pb::PullReply PrepareReply(const JobState& state, pb::Pull& request) {
+pb::PullReply PrepareReply(const JobState& state, const pb::Pull& request) {
   pb::PullReply reply;
-  reply.set_runs(pb::PullReply::COMING);
-  if (request.wave_opened() > state.sources.serial()) return reply;
-  int ready = 0;
-  for (const pb::SlotRange& slots : request.runs()) {
-    reply.set_runs(state.runs.StateOf(SlotsOf(slots), CellsOf(request)));
-    if (reply.runs() != pb::PullReply::READY) break;
-    ++ready;
+  for (int index = 0; index < request.runs_size(); ++index) {
+    const bool is_news =
+        index < request.opened_size() && request.opened(index) > state.sources.serial();
+    reply.add_runs(is_news ? pb::PullReply::COMING
+                           : state.runs.StateOf(SlotsOf(request.runs(index)), CellsOf(request)));
   }
-  if (ready == 0 || !state.job.has_waves()) return reply;
-  reply.set_runs(pb::PullReply::READY);
-  reply.set_runs_left(request.runs_size() - ready);
-  request.mutable_runs()->DeleteSubrange(ready, request.runs_size() - ready);
   return reply;
 }
 
-void Acknowledge(JobState& state, const pb::Pull& request) {
-  for (const pb::SlotRange& slots : request.runs()) {
-    state.runs.Acknowledge(SlotsOf(slots), CellsOf(request));
+std::vector<SlotRange> RunsReady(const pb::Pull& request, const pb::PullReply& reply) {
+  CHECK(reply.runs_size() == request.runs_size());
+  std::vector<SlotRange> ready;
+  for (int index = 0; index < request.runs_size(); ++index) {
+    if (reply.runs(index) == pb::PullReply::READY) ready.push_back(SlotsOf(request.runs(index)));
   }
+  return ready;
 }
 
-Task<> AnswerPull(WorkerContext& worker, JobState& state, pb::Pull request,
+Task<> AnswerPull(WorkerContext& worker, JobState& state, const pb::Pull& request,
                   std::function<bool(SlotRange)> is_making, Channel& channel) {
   if (request.runs().empty() || request.end() > state.plan.cells ||
       !state.plan.wanted.Wants(CellsOf(request))) {
@@ -59,32 +57,40 @@ Task<> AnswerPull(WorkerContext& worker, JobState& state, pb::Pull request,
   }
   channel.set_patience(kFrameHoldPatience + state.slack);
   Host& host = worker.host;
+  const bool in_waves = state.job.has_waves();
   pb::PullReply reply = PrepareReply(state, request);
-  const auto awaits = [&] { return request.only_await() && reply.runs() == pb::PullReply::COMING; };
-  for (const Instant end = host.Now() + kRunWait; awaits() && host.Now() < end;) {
-    co_await WaitAtMost(host, state.runs.changed(), end - host.Now());
+  const auto are_all = [&](pb::PullReply::Run run) {
+    return std::ranges::count(reply.runs(), run) == reply.runs_size();
+  };
+  const Instant asked = host.Now();
+  const auto is_held = [&, added = state.runs.runs_added()] {
+    return in_waves && are_all(pb::PullReply::COMING) &&
+           (!request.others_wait() || state.runs.runs_added() == added);
+  };
+  while (is_held() && host.Now() < asked + kRunWait) {
+    co_await WaitAtMost(host, state.runs.changed(), asked + kRunWait - host.Now());
     reply = PrepareReply(state, request);
   }
-  if (state.job.has_waves() ? awaits() && !is_making(SlotsOf(request.runs(0)))
-                            : reply.runs() != pb::PullReply::READY) {
+  reply.set_held_ms((host.Now() - asked) / 1ms);
+  if (in_waves ? is_held() && !is_making(SlotsOf(request.runs(0)))
+               : !are_all(pb::PullReply::READY)) {
     throw Error(ErrorKind::kNotFound, "the run is not here");
   }
-  if (request.only_await() || reply.runs() != pb::PullReply::READY) {
-    co_return co_await channel.Send(reply);
-  }
+  const std::vector<SlotRange> ready = RunsReady(request, reply);
+  if (ready.empty()) co_return co_await channel.Send(reply);
 
   const Counted pull = state.runs.BeginPull();
   const Result<> sent = co_await Try(SendPieces(worker, state, request, reply, channel));
   if (sent.Is(ErrorKind::kCorrupt)) {
-    for (const pb::SlotRange& slots : request.runs()) state.runs.Drop(SlotsOf(slots));
+    for (const SlotRange run : ready) state.runs.Drop(run);
   }
   sent.ThrowIfFailed();
-  if (!state.job.has_waves()) co_return;
+  if (!in_waves) co_return;
   // Nothing is held for the puller now, and what the kernel has taken may be long on its way.
   channel.set_patience(kPullPatience + state.slack);
   pb::Empty acknowledgement;
   co_await channel.Receive(acknowledgement);
-  Acknowledge(state, request);
+  for (const SlotRange run : ready) state.runs.Acknowledge(run, CellsOf(request));
 }
 
 }  // namespace eshuf

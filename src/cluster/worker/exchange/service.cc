@@ -139,7 +139,7 @@ class ExchangeService {
     const JobId id(request.job());
     // The puller may have heard of the job first.
     const Instant end = worker_->host.Now() + kLateMargin;
-    while (request.wave_opened() > 0 && !jobs_.contains(id) && worker_->host.Now() < end) {
+    while (!request.opened().empty() && !jobs_.contains(id) && worker_->host.Now() < end) {
       co_await WaitAtMost(worker_->host, job_added_, end - worker_->host.Now());
     }
     Job* const found = Find(id);

@@ -53,7 +53,7 @@ void SourceList::Take(RunList list, const pb::ExchangeJob& job) {
     wave.shares.back().runs_end = wave.runs.size();
   }
   wave.shares.shrink_to_fit();
-  lots_max_ = std::max(lots_max_, wave.shares.size() - 1);
+  sources_max_ = std::max(sources_max_, wave.shares.size() - 1);
   lists_[ready->wave()] = std::move(wave);
   FindListed();
 }
@@ -85,33 +85,27 @@ uint64_t SourceList::VersionOf(uint32_t wave) const {
   return std::ranges::count(listed_, wave) > 0 ? lists_.at(wave).version : 0;
 }
 
-std::vector<Lot> SourceList::LotsOf(uint32_t wave) const {
-  std::vector<Lot> lots(lists_.at(wave).shares.size() - 1);
-  for (uint32_t index = 0; Lot & lot : lots) lot = {.wave = wave, .index = index++};
-  return lots;
+std::vector<uint32_t> SourceList::SourcesOf(uint32_t wave) const {
+  std::vector<uint32_t> sources;
+  for (const Share& share : std::span(lists_.at(wave).shares).subspan(1))
+    sources.push_back(share.source);
+  return sources;
 }
 
-std::optional<Lot> SourceList::LotOf(uint32_t wave, uint32_t source_number) const {
-  const auto shares = std::span(lists_.at(wave).shares).subspan(1);
-  const auto share = std::ranges::lower_bound(shares, source_number, {}, &Share::source);
-  if (share == shares.end() || share->source != source_number) return std::nullopt;
-  return Lot{.wave = wave, .index = static_cast<uint32_t>(share - shares.begin())};
+std::span<const SlotRange> SourceList::RunsOf(uint32_t wave, uint32_t source) const {
+  const auto& [version, shares, runs] = lists_.at(wave);
+  const auto share =
+      std::ranges::lower_bound(shares.begin() + 1, shares.end(), source, {}, &Share::source);
+  if (share == shares.end() || share->source != source) return {};
+  return std::span(runs).first(share->runs_end).subspan(std::prev(share)->runs_end);
 }
 
-pb::Peer SourceList::peer(Lot lot) const {
-  const uint32_t source = NumberOf(lot);
+pb::Peer SourceList::peer(uint32_t source) const {
   const uint32_t begin = sources_[source].address_end;
   pb::Peer peer;
-  peer.set_id(id(lot));
+  peer.set_id(id(source));
   peer.set_address(addresses_.substr(begin, sources_[source + 1].address_end - begin));
   return peer;
-}
-
-std::span<const SlotRange> SourceList::runs(Lot lot) const {
-  const Wave& wave = lists_.at(lot.wave);
-  return std::span(wave.runs)
-      .first(wave.shares[lot.index + 1].runs_end)
-      .subspan(wave.shares[lot.index].runs_end);
 }
 
 }  // namespace eshuf

@@ -17,12 +17,6 @@
 
 namespace eshuf {
 
-// The runs that one source has of one wave. It holds while that wave's list keeps its version.
-struct Lot {
-  uint32_t wave = 0;
-  uint32_t index = 0;
-};
-
 class SourceList {
  public:
   // Takes what is new from a driver's call, and says whether anything was. Calls may come in any
@@ -45,18 +39,19 @@ class SourceList {
   // Of the wave's list, or 0 if it is not among those.
   [[nodiscard]] uint64_t VersionOf(uint32_t wave) const;
 
-  // These are for listed waves.
-  [[nodiscard]] std::vector<Lot> LotsOf(uint32_t wave) const;
-  [[nodiscard]] std::optional<Lot> LotOf(uint32_t wave, uint32_t source_number) const;
-  [[nodiscard]] uint32_t NumberOf(Lot lot) const {
-    return lists_.at(lot.wave).shares[lot.index + 1].source;
+  // These are for listed waves. A source is named by its number.
+  [[nodiscard]] std::vector<uint32_t> SourcesOf(uint32_t wave) const;
+  [[nodiscard]] std::span<const SlotRange> RunsOf(uint32_t wave) const {
+    return lists_.at(wave).runs;
   }
-  [[nodiscard]] WorkerId id(Lot lot) const { return sources_[NumberOf(lot) + 1].id; }
-  [[nodiscard]] pb::Peer peer(Lot lot) const;
-  [[nodiscard]] std::span<const SlotRange> runs(Lot lot) const;
+  [[nodiscard]] std::span<const SlotRange> RunsOf(uint32_t wave, uint32_t source) const;
 
-  // The most that any wave has had, and at least 1.
-  [[nodiscard]] size_t lots_max() const { return lots_max_; }
+  [[nodiscard]] size_t sources() const { return sources_.size() - 1; }
+  [[nodiscard]] WorkerId id(uint32_t source) const { return sources_[source + 1].id; }
+  [[nodiscard]] pb::Peer peer(uint32_t source) const;
+
+  // The most sources that any wave has had, and at least 1.
+  [[nodiscard]] size_t sources_max() const { return sources_max_; }
 
  private:
   // In each vector of these two, the first only marks the beginning.
@@ -85,7 +80,7 @@ class SourceList {
   std::string addresses_;
   std::map<uint32_t, Wave> lists_;
   std::vector<uint32_t> listed_;
-  size_t lots_max_ = 1;
+  size_t sources_max_ = 1;
   uint64_t changes_ = 0;
 };
 

@@ -25,12 +25,12 @@ TEST_F(SourceListTest, GroupsAWavesRunsBySource) {
   EXPECT_THAT(list_.listed(), ElementsAre(1));
   EXPECT_EQ(list_.VersionOf(1), 4);
   EXPECT_EQ(list_.VersionOf(0), 0);
-  const std::vector<Lot> lots = list_.LotsOf(1);
-  ASSERT_EQ(lots.size(), 2);
-  EXPECT_EQ(list_.id(lots[0]), WorkerId(1));
-  EXPECT_THAT(list_.runs(lots[0]), ElementsAre(SlotRange{3, 4}));
-  EXPECT_EQ(list_.peer(lots[1]).address(), "host2:1");
-  EXPECT_THAT(list_.runs(lots[1]), ElementsAre(SlotRange{2, 3}, SlotRange{8, 10}));
+  EXPECT_THAT(list_.SourcesOf(1), ElementsAre(0, 1));
+  EXPECT_EQ(list_.id(0), WorkerId(1));
+  EXPECT_THAT(list_.RunsOf(1, 0), ElementsAre(SlotRange{3, 4}));
+  EXPECT_EQ(list_.peer(1).address(), "host2:1");
+  EXPECT_THAT(list_.RunsOf(1, 1), ElementsAre(SlotRange{2, 3}, SlotRange{8, 10}));
+  EXPECT_THAT(list_.RunsOf(1, 2), IsEmpty());
 }
 
 TEST_F(SourceListTest, KeepsAListForAsLongAsCallsNameIt) {
@@ -64,7 +64,7 @@ TEST_F(SourceListTest, UsesNoListWithTheSourcesOfAnotherDriver) {
   Follow(without_sources);
   EXPECT_THAT(list_.listed(), IsEmpty());
   Follow(next);
-  EXPECT_EQ(list_.peer(list_.LotsOf(0).front()).address(), "host1:11");
+  EXPECT_EQ(list_.peer(list_.SourcesOf(0).front()).address(), "host1:11");
 }
 
 TEST_F(SourceListTest, UsesNoListThatNamesAnUnknownSource) {

@@ -12,6 +12,7 @@
 #include "cluster/protocol/intervals.h"
 #include "cluster/worker/context.h"
 #include "cluster/worker/exchange/fair_memory.h"
+#include "cluster/worker/exchange/order/open_pulls.h"
 #include "cluster/worker/exchange/runs/outbox.h"
 #include "cluster/worker/exchange/source_list.h"
 #include "runtime/base/memory.h"
@@ -42,6 +43,7 @@ struct JobState {
   Semaphore work_pool_scan{1};  // In waves, the rest of that pool is better spent on runs.
   Duration slack{};             // As the driver last gave it.
   Signal news;                  // The sources or waves changed, a pull ended, or a part was stored.
+  OpenPulls open_pulls;
 
   // Notified when a task has news for the driver or is destroyed. A question may outlive the job.
   std::shared_ptr<Signal> tasks_changed = std::make_shared<Signal>();

@@ -12,6 +12,7 @@ PullQueue::PullQueue(const pb::ExchangeJob& job, const SourceList& list, uint64_
       list_(&list),
       rotation_(dice | 1),
       have_(job.slots()),
+      asked_(job.slots()),
       slots_lacked_(std::max(waves_->count(), 1U)) {
   for (uint32_t wave = 0; wave < slots_lacked_.size(); ++wave) {
     slots_lacked_[wave] = SlotsInWave(*waves_, job.slots(), wave);
@@ -22,12 +23,23 @@ size_t PullQueue::SlotsReceived(SlotRange run) const {
   return std::count(have_.begin() + run.begin, have_.begin() + run.end, true);
 }
 
-std::vector<SlotRange> PullQueue::RunsWanted(Lot lot) const {
+std::vector<SlotRange> PullQueue::RunsWanted(uint32_t source, const Fits& fits) const {
   std::vector<SlotRange> wanted;
-  for (const SlotRange run : list_->runs(lot)) {
-    if (!have_[run.begin]) wanted.push_back(run);
+  uint32_t slots = 0;
+  for (const uint32_t wave : list_->listed()) {
+    if (!Lacks(wave) || set_aside_.contains(wave)) continue;
+    for (const SlotRange run : list_->RunsOf(wave, source)) {
+      if (have_[run.begin] || asked_[run.begin]) continue;
+      if (!wanted.empty() && !fits(wanted.size(), slots, run)) return wanted;
+      wanted.push_back(run);
+      slots += run.size();
+    }
   }
   return wanted;
+}
+
+void PullQueue::SetAsked(SlotRange run, bool asked) {
+  std::fill_n(asked_.begin() + run.begin, run.size(), asked);
 }
 
 void PullQueue::NoteReceived(SlotRange run) {
@@ -40,66 +52,51 @@ void PullQueue::NoteReceived(SlotRange run) {
 bool PullQueue::HasPartOfARun(uint32_t wave) const {
   if (!Lacks(wave) || slots_lacked_[wave] == SlotsInWave(*waves_, have_.size(), wave)) return false;
   const auto is_partial = [this](SlotRange run) { return SlotsReceived(run) % run.size() != 0; };
-  return std::ranges::any_of(list_->LotsOf(wave), [&](Lot lot) {
-    return std::ranges::any_of(list_->runs(lot), is_partial);
-  });
+  return std::ranges::any_of(list_->RunsOf(wave), is_partial);
 }
 
 bool PullQueue::FollowList() {
   const auto is_outdated = [this](const auto& one) {
     return list_->VersionOf(one.first) != one.second;
   };
-  if (std::erase_if(begun_, is_outdated) > 0) {
-    EraseLots([this](Lot lot) { return !begun_.contains(lot.wave); });
+  std::erase_if(lined_up_, is_outdated);
+  std::erase_if(set_aside_, is_outdated);
+  for (const uint32_t wave : list_->listed()) {
+    if (!Lacks(wave) || lined_up_.contains(wave)) continue;
+    if (HasPartOfARun(wave)) return false;
+    lined_up_[wave] = list_->VersionOf(wave);
+    const ptrdiff_t before = std::ssize(line_);
+    for (const uint32_t source : list_->SourcesOf(wave)) LineUp(source);
+    std::ranges::sort(line_.begin() + before, line_.end(), {},
+                      [this](uint32_t source) { return list_->id(source) * rotation_; });
   }
-  return std::ranges::none_of(list_->listed(), [this](uint32_t wave) {
-    return !begun_.contains(wave) && HasPartOfARun(wave);
-  });
-}
-
-bool PullQueue::BeginNextWave() {
-  const auto is_new = [this](uint32_t wave) { return !begun_.contains(wave); };
-  const auto wave = std::ranges::find_if(list_->listed(), is_new);
-  if (wave == list_->listed().end()) return false;
-  begun_[*wave] = list_->VersionOf(*wave);
-  if (!Lacks(*wave)) return true;
-  std::vector<Lot> lots = list_->LotsOf(*wave);
-  std::ranges::sort(lots, {}, [this](Lot lot) { return list_->id(lot) * rotation_; });
-  lots_.insert(lots_.end(), lots.begin(), lots.end());
   return true;
 }
 
-void PullQueue::PutAllBack() {
-  begun_.clear();
-  lots_.clear();
-  passed_over_.clear();
+void PullQueue::LineUp(uint32_t source) {
+  is_in_line_.resize(std::max<size_t>(is_in_line_.size(), source + 1));
+  if (is_in_line_[source]) return;
+  is_in_line_[source] = true;
+  line_.push_back(source);
 }
 
-std::optional<Lot> PullQueue::TakeLot(const std::function<bool(Lot)>& free) {
-  do {
-    while (!lots_.empty()) {
-      const Lot lot = lots_.front();
-      lots_.pop_front();
-      if (free(lot)) return lot;
-      passed_over_[list_->id(lot)].push_back(lot);
-    }
-  } while (BeginNextWave());
+// A new driver may have fewer sources.
+std::optional<uint32_t> PullQueue::TakeSource(const std::function<bool(uint32_t)>& free) {
+  for (size_t left = line_.size(); left > 0; --left) {
+    const uint32_t source = line_.front();
+    line_.pop_front();
+    is_in_line_[source] = false;
+    if (source >= list_->sources()) continue;
+    if (free(source)) return source;
+    LineUp(source);
+  }
   return std::nullopt;
 }
 
-void PullQueue::Release(WorkerId source) {
-  if (const auto lots = passed_over_.extract(source)) {
-    lots_.insert(lots_.begin(), lots.mapped().begin(), lots.mapped().end());
-  }
-}
-
-void PullQueue::SetAside(uint32_t wave) {
-  EraseLots([wave](Lot lot) { return lot.wave == wave; });
-}
-
-void PullQueue::EraseLots(const std::function<bool(Lot)>& unwanted) {
-  std::erase_if(lots_, std::cref(unwanted));
-  for (auto& [source, lots] : passed_over_) std::erase_if(lots, std::cref(unwanted));
+void PullQueue::PutAllBack() {
+  asked_.assign(asked_.size(), false);
+  lined_up_.clear();
+  set_aside_.clear();
 }
 
 }  // namespace eshuf

@@ -12,7 +12,7 @@ namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
-using Waves = std::vector<uint32_t>;
+using testing::UnorderedElementsAre;
 
 class PullQueueTest : public testing::Test {
  protected:
@@ -21,12 +21,20 @@ class PullQueueTest : public testing::Test {
     return queue_.FollowList();
   }
 
-  Waves TakeAllBut(uint64_t busy_worker) {
-    Waves waves;
-    const auto is_free = [&](Lot lot) { return list_.id(lot) != WorkerId(busy_worker); };
-    for (const uint64_t worker : {1, 2}) queue_.Release(WorkerId(worker));
-    while (const auto lot = queue_.TakeLot(is_free)) waves.push_back(lot->wave);
-    return waves;
+  // The first slots of the runs that it asks for, source by source.
+  std::vector<uint32_t> AskAllBut(uint32_t busy_source, size_t runs_max = SIZE_MAX) {
+    std::vector<uint32_t> asked;
+    const auto is_free = [&](uint32_t source) { return source != busy_source; };
+    const auto fits = [&](size_t runs, uint32_t /*slots*/, SlotRange /*next*/) {
+      return runs < runs_max;
+    };
+    while (const auto source = queue_.TakeSource(is_free)) {
+      for (const SlotRange run : queue_.RunsWanted(*source, fits)) {
+        queue_.SetAsked(run, true);
+        asked.push_back(run.begin);
+      }
+    }
+    return asked;
   }
 
   pb::ExchangeJob job_ = JobOfThreeWaves();
@@ -35,23 +43,24 @@ class PullQueueTest : public testing::Test {
   uint64_t serial_ = 0;
 };
 
-TEST_F(PullQueueTest, GivesReadyWavesInOrderAndRunsAheadOfABusySource) {
+constexpr uint32_t kNone = 9;
+
+TEST_F(PullQueueTest, AsksASourceForItsOldestWavesFirstAndPassesABusyOne) {
   SetReady({EvenList(2, 1), EvenList(0, 2)});
-  EXPECT_THAT(TakeAllBut(1), ElementsAre(2, 0));
-  EXPECT_THAT(TakeAllBut(0), ElementsAre(2, 0));
-  EXPECT_THAT(TakeAllBut(0), IsEmpty());
+  EXPECT_THAT(AskAllBut(0), ElementsAre(10, 6));
+  EXPECT_THAT(AskAllBut(kNone, 1), ElementsAre(4));
+  EXPECT_THAT(AskAllBut(kNone), IsEmpty());
+  queue_.LineUp(0);
+  EXPECT_THAT(AskAllBut(kNone), ElementsAre(0));
 }
 
 TEST_F(PullQueueTest, AWaveThatClosesComesRoundAgainWithoutWhatHasBeenReceived) {
   SetReady({EvenList(0, 1)});
-  EXPECT_THAT(TakeAllBut(2), ElementsAre(0));
   queue_.NoteReceived({0, 2});
   SetReady({EvenList(1, 2)});
-  EXPECT_THAT(TakeAllBut(0), ElementsAre(1, 1));
+  EXPECT_THAT(AskAllBut(kNone), UnorderedElementsAre(2, 8));
   SetReady({EvenList(1, 2), EvenList(0, 3)});
-  EXPECT_THAT(TakeAllBut(0), ElementsAre(0, 0));
-  EXPECT_THAT(queue_.RunsWanted({.wave = 0, .index = 0}), IsEmpty());
-  EXPECT_THAT(queue_.RunsWanted({.wave = 0, .index = 1}), ElementsAre(SlotRange{6, 8}));
+  EXPECT_THAT(AskAllBut(kNone), ElementsAre(6));
   EXPECT_TRUE(queue_.Lacks(0));
   queue_.NoteReceived({6, 8});
   EXPECT_FALSE(queue_.Lacks(0));
@@ -59,19 +68,19 @@ TEST_F(PullQueueTest, AWaveThatClosesComesRoundAgainWithoutWhatHasBeenReceived) 
 
 TEST_F(PullQueueTest, AWavesNewListTakesThePlaceOfItsOldOne) {
   SetReady({EvenList(0, 1)});
-  EXPECT_THAT(TakeAllBut(2), ElementsAre(0));
+  EXPECT_THAT(AskAllBut(1), ElementsAre(0));
   SetReady({{.version = 2, .runs = {{0, {0, 2}}, {0, {6, 8}}}}});
-  EXPECT_THAT(TakeAllBut(0), ElementsAre(0));
-  EXPECT_THAT(TakeAllBut(0), IsEmpty());
+  EXPECT_THAT(AskAllBut(0), IsEmpty());
+  EXPECT_THAT(AskAllBut(kNone), ElementsAre(6));
 }
 
 TEST_F(PullQueueTest, AWaveThatIsSetAsideComesBackWithItsNextList) {
   SetReady({EvenList(0, 1), EvenList(1, 2)});
-  EXPECT_THAT(TakeAllBut(2), ElementsAre(0, 1));
   queue_.SetAside(0);
-  EXPECT_THAT(TakeAllBut(0), ElementsAre(1));
+  EXPECT_THAT(AskAllBut(kNone), UnorderedElementsAre(2, 8));
   SetReady({EvenList(0, 3), EvenList(1, 2)});
-  EXPECT_THAT(TakeAllBut(0), ElementsAre(0, 0));
+  EXPECT_THAT(AskAllBut(kNone), UnorderedElementsAre(0, 6));
+  EXPECT_THAT(queue_.set_aside(), IsEmpty());
 }
 
 TEST_F(PullQueueTest, RefusesAListWithARunThatIsPartlyInHand) {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <memory>
-#include <ranges>
 #include <set>
 #include <utility>
 
@@ -43,6 +42,14 @@ constexpr int kUsualPullsInAStall = 5;
 // In waves, a pull makes way for another once it has taken as long as so many usual ones.
 constexpr int kUsualPullsInWindow = 2;
 
+// In waves a pull takes a source's runs of several waves, up to about so many bytes or runs.
+constexpr uint64_t kPullBytesAmple = 128 * kKiB;
+constexpr size_t kRunsInAPullMax = 64;
+
+// Each open pull is a connection. Beside the window, one source in so many may be stalling.
+constexpr uint64_t kOpenPullsMin = kSmallPullsMax + kPullsMax;
+constexpr uint64_t kSourcesForEachStall = 16;
+
 uint64_t SlotsIn(const std::vector<SlotRange>& runs) {
   uint64_t slots = 0;
   for (const SlotRange run : runs) slots += run.size();
@@ -50,6 +57,10 @@ uint64_t SlotsIn(const std::vector<SlotRange>& runs) {
 }
 
 }  // namespace
+
+bool Puller::Window::is_open() const {
+  return !is_blocked && taken < width && taken + slow < width + kPullsMax;
+}
 
 Puller::Puller(TaskContext& task, PullQueue& queue, Intake& intake)
     : task_(&task),
@@ -71,6 +82,18 @@ uint64_t Puller::BytesExpected(uint64_t slots) const {
 }
 
 uint64_t Puller::PieceBytes() const { return BytesExpected(job_->waves().stripe_slots()); }
+
+size_t Puller::PiecesIn(const std::vector<SlotRange>& runs) const {
+  return job_->has_waves() ? std::max<size_t>(SlotsIn(runs) / job_->waves().stripe_slots(), 1) : 1;
+}
+
+// It has less than half of what a first task gets of a stripe.
+bool Puller::IsThin(const std::vector<SlotRange>& runs) const {
+  const pb::Waves& waves = job_->waves();
+  return 2 * SlotsIn(runs) * task_->places.size() * waves.tasks() <
+             uint64_t{waves.stripe_slots()} * job_->cells() &&
+         2 * BytesExpected(SlotsIn(runs)) < kPullBytesAmple;
+}
 
 size_t Puller::Width() const {
   const WorkerContext& worker = task_->worker;
@@ -106,7 +129,6 @@ size_t Puller::Width() const {
 }
 
 Task<Puller::End> Puller::Run() {
-  queue_->PutAllBack();
   JobState& state = task_->state;
   const Counted puller(task_->worker.counters.pullers);
   const Counted wave_puller(task_->worker.counters.wave_pullers, job_->has_waves() ? 1 : 0);
@@ -116,19 +138,15 @@ Task<Puller::End> Puller::Run() {
     if (MustLetGo()) end = End::kLetsGo;
     if (state.sources.changes() != changes_followed_ && !FollowSources()) end = End::kStartsOver;
     if (end != End::kDone) break;
-    FollowWaves();
     const double unused = StartPulls();
     const Instant now = host_->Now();
     if (now - reported_ >= kReviewInterval) Report();
     co_await WaitAtMost(*host_, state.news, kReviewInterval);
-    pb::TaskStatus& status = task_->status;
     // A pause of this worker's own is no idle time.
-    const Duration waited = std::min(host_->Now() - now, kReviewInterval);
-    if (job_->has_waves())
-      status.set_seconds_idle(status.seconds_idle() + (unused * Seconds(waited)));
+    if (job_->has_waves()) NoteIdle(unused, std::min(host_->Now() - now, kReviewInterval));
   }
-  sources_.clear();
-  missed_.clear();
+  pulls_.clear();
+  queue_->PutAllBack();
   if (end == End::kDone) Report();
   co_return end;
 }
@@ -139,185 +157,221 @@ bool Puller::MustLetGo() const {
   return still > kStandstillMax + task_->state.slack && task_->worker.work.shuts_out_any();
 }
 
-std::list<Puller::Source>::iterator Puller::Drop(std::list<Source>::iterator source) {
-  const WorkerId id(source->peer.id());
-  const auto [first, end] = waves_taken_.equal_range(id);
-  waves_taken_.erase(
-      std::find_if(first, end, [&](const auto& one) { return one.second == source->wave; }));
-  queue_->Release(id);
-  return sources_.erase(source);
+// That a pull was only held shows when it is answered, and is then made up for.
+void Puller::NoteIdle(double unused, Duration waited) {
+  const double held = std::min(seconds_held_, (1 - unused) * Seconds(waited));
+  seconds_held_ = std::min(seconds_held_ - held, Seconds(kRunWait));
+  task_->status.set_seconds_idle(task_->status.seconds_idle() + (unused * Seconds(waited)) + held);
 }
 
-size_t Puller::DropSources(const std::function<bool(Source&)>& unwanted) {
-  const size_t before = sources_.size();
-  for (auto source = sources_.begin(); source != sources_.end();) {
-    source = unwanted(*source) ? Drop(source) : std::next(source);
+void Puller::PutBack(Pull& pull) {
+  for (const SlotRange run : std::exchange(pull.runs, {})) queue_->SetAsked(run, false);
+  pull.list_versions.clear();
+  queue_->LineUp(pull.source);
+}
+
+size_t Puller::DropPulls(const std::function<bool(const Pull&)>& unwanted) {
+  return pulls_.remove_if([&](Pull& pull) {
+    if (!unwanted(pull)) return false;
+    PutBack(pull);
+    return true;
+  });
+}
+
+// A call goes on although its wave has closed, since its runs may still exist. A new list may mean
+// that a run has been made again, so what has failed begins afresh.
+bool Puller::IsStillListed(const Pull& pull) const {
+  const SourceList& list = task_->state.sources;
+  for (size_t index = 0; index < pull.runs.size(); ++index) {
+    const uint32_t wave = WaveOf(job_->waves(), pull.runs[index].begin);
+    const uint64_t version = list.VersionOf(wave);
+    if (version == 0 ? pull.busy() : version == pull.list_versions[index]) continue;
+    if (!pull.busy() || pull.failed ||
+        std::ranges::count(list.RunsOf(wave, pull.source), pull.runs[index]) == 0 ||
+        list.id(pull.source) != pull.peer.id()) {
+      return false;
+    }
   }
-  return before - sources_.size();
+  return true;
 }
 
 bool Puller::FollowSources() {
   const SourceList& list = task_->state.sources;
   if (!queue_->FollowList()) return false;
   Duration longest{};
-  std::erase_if(missed_, [&](const auto& one) { return list.VersionOf(one.first) != one.second; });
-  const size_t given_up = DropSources([&](Source& source) {
-    const uint64_t version = list.VersionOf(source.wave);
-    if (version == 0 || std::exchange(source.list_version, version) == version) return false;
-    if (!source.busy() || source.failed) return true;
-    if (const std::optional<Lot> lot = list.LotOf(source.wave, source.number)) {
-      source.runs = queue_->RunsWanted(*lot);
-      if (list.id(*lot) == source.peer.id() && std::ranges::includes(source.runs, source.asking))
-        return false;
-    }
-    if (!source.awaits_runs) longest = std::max(longest, host_->Now() - source.asked);
+  const size_t given_up = DropPulls([&](const Pull& pull) {
+    if (IsStillListed(pull)) return false;
+    if (pull.busy() && !pull.failed) longest = std::max(longest, host_->Now() - pull.asked);
     return true;
   });
   wasted_ += longest;
   changes_followed_ = list.changes();
-  sources_total_ = list.lots_max();
+  sources_total_ = list.sources_max();
   if (given_up > 0) Report();
   return true;
 }
 
-// A pull goes on although its wave is no longer ready, since its own runs may still exist.
-void Puller::FollowWaves() {
-  const auto is_gone = [this](const Source& one) {
-    return !one.busy() && !one.runs.empty() &&
-           (task_->state.sources.VersionOf(one.wave) == 0 || missed_.contains(one.wave));
-  };
-  if (DropSources(is_gone) > 0) Report();
-}
-
 // Each source gets no more than its share of the pulls, or they would gather at the slowest and
-// leave other links idle. Returns the end if there is nothing to ask for.
-std::list<Puller::Source>::iterator Puller::TakeUpNext(size_t width) {
-  const SourceList& list = task_->state.sources;
-  const std::optional<Lot> lot = queue_->TakeLot([&](Lot next) {
-    const auto [first, end] = waves_taken_.equal_range(list.id(next));
-    size_t pulls = 0;
-    for (const auto& [id, wave] : std::ranges::subrange(first, end))
-      pulls += wave == next.wave ? width : 1;
-    return pulls < std::max<size_t>(width / sources_total_, 1);
-  });
-  if (!lot) return sources_.end();
-  const auto source = sources_.emplace(sources_.end(), *host_);
-  source->peer = list.peer(*lot);
-  source->number = list.NumberOf(*lot);
-  source->wave = lot->wave;
-  waves_taken_.emplace(list.id(*lot), lot->wave);
-  source->list_version = list.VersionOf(lot->wave);
-  source->runs = queue_->RunsWanted(*lot);
-  return source;
+// leave other links idle. In waves that holds for all of the job's tasks together, which so need
+// about one connection to each source.
+bool Puller::TakeTurn(uint32_t source, size_t width) {
+  if (!job_->has_waves()) return true;
+  const size_t window =
+      std::min<size_t>(width * task_->worker.counters.wave_pullers, kSmallPullsMax);
+  return task_->state.open_pulls.TakeTurn(task_->state.sources.id(source), this,
+                                          std::max<size_t>(window / sources_total_, 1),
+                                          host_->Now());
 }
 
-std::vector<SlotRange> Puller::NextPull(const Source& source) const {
-  std::vector<SlotRange> runs;
-  for (uint64_t slots = 0; const SlotRange run : source.runs) {
-    slots += run.size();
-    const bool full =
-        runs.size() >= runs_at_once_ || BytesExpected(slots) > intake_->PullBytesMax();
-    if (full && !runs.empty()) break;
-    runs.push_back(run);
-  }
-  return runs;
+std::vector<SlotRange> Puller::RunsToAskFor(uint32_t source) const {
+  return queue_->RunsWanted(source, [this](size_t runs, uint32_t slots, SlotRange next) {
+    const uint64_t bytes = BytesExpected(slots + next.size());
+    const bool is_ample = job_->has_waves() && slots >= job_->waves().stripe_slots() &&
+                          (bytes > kPullBytesAmple || runs >= kRunsInAPullMax);
+    return !is_ample && runs < runs_at_once_ && bytes <= intake_->PullBytesMax();
+  });
 }
 
 // While few have ended. If none has, those whose bytes are still arriving tell.
 Duration Puller::UsualPullAtLeast(Instant now) const {
   if (pulls_done_ > 0) return pull_time_ / pulls_done_;
-  const auto arrives = [](const Source& one) { return one.share_arrived != nullptr; };
+  const auto arrives = [](const Pull& one) { return one.share_arrived != nullptr; };
   const bool most_arrive =
-      2 * std::ranges::count_if(sources_, arrives) > std::ranges::count_if(sources_, &Source::busy);
+      2 * std::ranges::count_if(pulls_, arrives) > std::ranges::count_if(pulls_, &Pull::busy);
   return most_arrive ? now - begun_ : 0s;
 }
 
 // Pulls vary widely, so three times their mean counts as usual, and more for one that asks for
 // more. If all sources are slow, moving their runs only cuts off the pulls, so each gets as long as
 // has been lost that way.
-bool Puller::IsLate(const Source& source, Instant now) const {
-  if (!source.busy() || now - source.asked <= wasted_ + task_->state.slack) return false;
-  if (source.awaits_runs) return now - source.asked > LateAfter(kRunWait);
+bool Puller::IsLate(const Pull& pull, Instant now) const {
+  const bool may_be_held = job_->has_waves() && !pull.answering;
+  const Duration waited = now - pull.asked - (may_be_held ? kRunWait : 0s);
+  if (!pull.busy() || waited <= wasted_ + task_->state.slack) return false;
   if (pulls_done_ < std::clamp<size_t>(sources_total_ / 2, 2, kPullsToCompare)) {
-    return !source.answering && now - source.asked > LateAfter(kLateMargin) &&
-           now - source.asked > LateAfter(UsualPullAtLeast(now));
+    return !pull.answering && waited > LateAfter(kLateMargin) &&
+           waited > LateAfter(UsualPullAtLeast(now));
   }
-  const Duration mean = std::max<Duration>(pull_time_ / pulls_done_,
-                                           pull_time_ * SlotsIn(source.asking) / slots_pulled_);
-  return now - source.asked > LateAfter(3 * mean);
+  const Duration mean =
+      std::max<Duration>(pull_time_ / pulls_done_, pull_time_ * SlotsIn(pull.runs) / slots_pulled_);
+  return waited > LateAfter(3 * mean);
 }
 
-// The window is for bytes that are arriving. So a pull that is late makes way for another, and in
-// waves so does one that is merely slow.
-bool Puller::IsInWindow(const Source& source, Instant now) const {
-  if (!source.busy() || source.failed || source.awaits_runs) return false;
-  if (!job_->has_waves() || pulls_done_ < kPullsToCompare) return !IsLate(source, now);
-  return now - source.asked <=
-         std::max<Duration>(kUsualPullsInWindow * recent_pull_time_, kReviewInterval);
-}
-
-bool Puller::HasStalled(const Source& source, Instant now) const {
-  const Duration waited = now - source.asked;
-  if (!source.busy() || waited <= kReconnectAfter || !IsLate(source, now)) return false;
-  if (!job_->has_waves() || pulls_done_ < kPullsToCompare) return !source.answering;
-  return source.peer.id() != task_->worker.id && waited > kUsualPullsInAStall * recent_pull_time_;
-}
-
-void Puller::Ask(Source& source) {
-  source.pull.Cancel();
-  if (!source.awaits_runs) {
-    task_->worker.counters.pulls.Add(task_->extra || source.failed || source.asked_again);
+// A pull makes way for another once it is late, and in waves already when it is slow.
+Duration Puller::TimeInWindow() const {
+  if (!job_->has_waves() || pulls_done_ < kPullsToCompare ||
+      task_->worker.coordinators.RescuesGoOn()) {
+    return Duration::max();
   }
-  source.asking = NextPull(source);
-  source.answering = false;
-  source.pull.Spawn(PullFrom(source));
+  return std::max<Duration>(kUsualPullsInWindow * recent_pull_time_, kReviewInterval);
+}
+
+// In waves a stall costs nothing while other sources deliver, and a new connection costs much.
+bool Puller::HasStalled(const Pull& pull, Instant now) const {
+  if (now - pull.asked <= kReconnectAfter || !IsLate(pull, now)) return false;
+  if (!job_->has_waves()) return !pull.answering;
+  return pull.peer.id() != task_->worker.id && now - moved_ > kLateMargin &&
+         (!pull.answering || (pulls_done_ >= kPullsToCompare &&
+                              now - pull.asked > kUsualPullsInAStall * recent_pull_time_));
+}
+
+Puller::Window Puller::MeasureWindow() const {
+  const Instant now = host_->Now();
+  const Duration time_in_window = TimeInWindow();
+  Window window{.width = Width()};
+  for (const Pull& pull : pulls_) {
+    if (!pull.busy() || pull.failed) continue;
+    const bool is_late = IsLate(pull, now);
+    if (!is_late && now - pull.asked <= time_in_window) {
+      window.taken += PiecesIn(pull.runs);
+    } else if (pull.answering || !job_->has_waves()) {
+      ++window.slow;
+    }
+    window.unanswered += pull.answering || is_late ? 0 : 1;
+  }
+  return window;
+}
+
+// Takes room for a pull. If there is none, the window is blocked.
+bool Puller::Admit(const std::vector<SlotRange>& runs, Window& window) {
+  const bool must_wait = job_->has_waves() &&
+                         !task_->state.open_pulls.HasRoom(
+                             IsThin(runs), kOpenPullsMin + (sources_total_ / kSourcesForEachStall));
+  window.is_blocked =
+      must_wait || !intake_->Admits(BytesExpected(SlotsIn(runs)), window.unanswered);
+  if (window.is_blocked) return false;
+  window.taken += PiecesIn(runs);
+  ++window.unanswered;
+  return true;
+}
+
+void Puller::Ask(Pull& pull, std::vector<SlotRange> runs) {
+  const SourceList& list = task_->state.sources;
+  task_->worker.counters.pulls.Add(task_->extra || pull.failed || pull.asked_again);
+  for (const SlotRange run : runs) {
+    queue_->SetAsked(run, true);
+    pull.list_versions.push_back(list.VersionOf(WaveOf(job_->waves(), run.begin)));
+  }
+  pull.runs = std::move(runs);
+  pull.answering = false;
+  pull.call.Spawn(
+      Call(pull, std::make_unique<OpenPulls::Pull>(task_->state.open_pulls, *host_,
+                                                   WorkerId(pull.peer.id()), IsThin(pull.runs))));
+}
+
+// A pull that has failed takes no room in the window, so that a dead source does not stop the rest.
+void Puller::AskAgain(const Window& window) {
+  const Instant now = host_->Now();
+  for (Pull& pull : pulls_) {
+    if (pull.busy()) {
+      const bool may_repeat =
+          !pull.asked_again && asked_again_ <= 1 + (pulls_done_ / kPullsForEachRepeat);
+      if (!may_repeat || pull.runs.empty() || !HasStalled(pull, now)) continue;
+      pull.asked_again = true;
+      ++asked_again_;
+      pull.call.Cancel();
+    } else if (now >= pull.retry_at && pull.source < task_->state.sources.sources() &&
+               TakeTurn(pull.source, window.width) &&
+               intake_->Admits(BytesExpected(SlotsIn(pull.runs)), window.unanswered)) {
+      pull.asked = now;
+    } else {
+      continue;
+    }
+    PutBack(pull);
+    std::vector<SlotRange> runs = RunsToAskFor(pull.source);
+    if (!runs.empty()) Ask(pull, std::move(runs));
+  }
 }
 
 // Returns the part of the window that stays unused for want of runs.
 double Puller::StartPulls() {
-  const Instant now = host_->Now();
-  const size_t width = Width();
-  size_t in_window = 0;
-  size_t unanswered = 0;  // Among those.
-  size_t slow = 0;        // Outside the window, but arriving.
-  DropSources([](const Source& source) { return source.runs.empty() && !source.busy(); });
-  for (Source& source : sources_) {
-    if (HasStalled(source, now) && asked_again_ <= 1 + (pulls_done_ / kPullsForEachRepeat) &&
-        !std::exchange(source.asked_again, true)) {
-      ++asked_again_;
-      Ask(source);
-    }
-    const bool counts = IsInWindow(source, now);
-    in_window += counts ? 1 : 0;
-    unanswered += counts && !source.answering ? 1 : 0;
-    slow += !counts && source.busy() && source.answering ? 1 : 0;
+  DropPulls([](const Pull& pull) { return !pull.busy() && (!pull.failed || pull.runs.empty()); });
+  Window window = MeasureWindow();
+  AskAgain(window);
+  std::set<uint32_t> asked;  // Sources that get no second pull.
+  for (const Pull& pull : pulls_) {
+    if (!job_->has_waves() || pull.failed) asked.insert(pull.source);
   }
-  bool has_room = true;
-  const auto is_open = [&] {
-    return has_room && in_window < width && in_window + slow < width + kPullsMax;
+  const auto is_free = [&](uint32_t source) {
+    return !asked.contains(source) && TakeTurn(source, window.width);
   };
-  for (auto entry = sources_.begin();;) {
-    if (entry == sources_.end() && is_open()) entry = TakeUpNext(width);
-    if (entry == sources_.end()) break;
-    if (entry->runs.empty() && !entry->busy()) {
-      entry = Drop(entry);
-      continue;
-    }
-    Source& source = *entry++;
-    if (source.busy() || now < source.retry_at) continue;
-    if (!source.awaits_runs) {
-      if (!is_open()) continue;
-      has_room = intake_->Admits(BytesExpected(SlotsIn(NextPull(source))), unanswered);
-      if (!has_room) continue;
-      in_window += source.failed ? 0 : 1;
-      unanswered += source.failed ? 0 : 1;
-    }
-    source.asked = now;
-    Ask(source);
+  while (window.is_open()) {
+    const std::optional<uint32_t> source = queue_->TakeSource(is_free);
+    if (!source) break;
+    std::vector<SlotRange> runs = RunsToAskFor(*source);
+    if (runs.empty()) continue;
+    const bool is_admitted = Admit(runs, window);
+    if (!is_admitted || job_->has_waves()) queue_->LineUp(*source);
+    if (!is_admitted) break;
+    Pull& pull = pulls_.emplace_back(*host_);
+    pull.peer = task_->state.sources.peer(*source);
+    pull.source = *source;
+    pull.asked = host_->Now();
+    Ask(pull, std::move(runs));
   }
-  if (!is_open()) return 0;
-  const auto wanted = static_cast<double>(std::min(width, sources_total_));
-  return std::max(1 - (static_cast<double>(in_window + slow) / wanted), 0.0);
+  if (!window.is_open()) return 0;
+  const auto wanted = static_cast<double>(std::min(window.width, sources_total_));
+  return std::max(1 - (static_cast<double>(window.taken + window.slow) / wanted), 0.0);
 }
 
 void Puller::Report() {
@@ -329,22 +383,24 @@ void Puller::Report() {
   status.clear_stuck_on();
   status.clear_runs_missing();
   status.clear_lists_missed();
-  for (const auto [wave, version] : missed_) status.add_lists_missed(version);
+  for (const auto [wave, version] : queue_->set_aside()) status.add_lists_missed(version);
   double slots_arriving = 0;
-  for (const Source& source : sources_) {
-    if (source.share_arrived) {
-      slots_arriving += source.share_arrived() * static_cast<double>(SlotsIn(source.asking));
-    }
-    if (source.lacks_runs) {
-      for (const SlotRange run : source.asking) {
+  double bytes_arriving = 0;
+  for (const Pull& pull : pulls_) {
+    const double share = pull.share_arrived ? pull.share_arrived() : 0;
+    slots_arriving += share * static_cast<double>(SlotsIn(pull.runs));
+    bytes_arriving += share * static_cast<double>(pull.bytes);
+    if (pull.lacks_runs) {
+      for (size_t index = 0; index < pull.runs.size(); ++index) {
         pb::MissingRun& missing = *status.add_runs_missing();
-        SetRange(missing, run);
-        missing.set_list_version(source.list_version);
+        SetRange(missing, pull.runs[index]);
+        missing.set_list_version(pull.list_versions[index]);
       }
-    } else if (source.failed || IsLate(source, reported_)) {
-      status.add_stuck_on(source.peer.id());
+    } else if (pull.failed || IsLate(pull, reported_)) {
+      status.add_stuck_on(pull.peer.id());
     }
   }
+  status.set_bytes_arriving(static_cast<uint64_t>(bytes_arriving));
   status.set_fraction_arriving(
       static_cast<float>(kFractionPulled * slots_arriving / std::max(job_->slots(), 1U)));
   // A pause of this worker's own does not count.
@@ -354,8 +410,8 @@ void Puller::Report() {
 // A pull ends when its runs move, so the waits for one source add up until it answers.
 void Puller::ReportBrokenLinks(Duration passed) {
   std::set<WorkerId> awaited;
-  for (const Source& source : sources_) {
-    if (source.awaits_answer) awaited.emplace(source.peer.id());
+  for (const Pull& pull : pulls_) {
+    if (pull.awaits_answer) awaited.emplace(pull.peer.id());
   }
   // With only one other source, no pull may ever end to show what is usual.
   Duration patience = sources_total_ <= 2 ? kPullPatience : Duration::max();
@@ -372,115 +428,134 @@ void Puller::ReportBrokenLinks(Duration passed) {
   }
 }
 
-void Puller::NoteAnswer(Source& source) {
-  source.awaits_answer = false;
-  unanswered_for_.erase(WorkerId(source.peer.id()));
+void Puller::NoteAnswer(Pull& pull) {
+  pull.awaits_answer = false;
+  unanswered_for_.erase(WorkerId(pull.peer.id()));
 }
 
-Task<> Puller::PullFrom(Source& source) {
-  const Result<> received = co_await Try(Receive(source));
-  source.failed = !received.ok();
-  if (!received.Is(ErrorKind::kUnavailable)) NoteAnswer(source);
-  source.lacks_runs = received.Is(ErrorKind::kNotFound) || received.Is(ErrorKind::kCorrupt);
+// Leaves the pull with the runs whose data follows.
+void Puller::NoteReply(Pull& pull, const pb::PullReply& reply) {
+  const Duration held = 1ms * reply.held_ms();
+  pull.asked += held;
+  seconds_held_ += Seconds(std::min(held, TimeInWindow())) *
+                   static_cast<double>(PiecesIn(pull.runs)) /
+                   static_cast<double>(std::max(std::min(Width(), sources_total_), pulls_.size()));
+  const std::vector<SlotRange> runs = std::exchange(pull.runs, {});
+  const std::vector<uint64_t> versions = std::exchange(pull.list_versions, {});
+  for (size_t index = 0; index < runs.size(); ++index) {
+    const pb::PullReply::Run state = reply.runs(static_cast<int>(index));
+    if (state == pb::PullReply::READY) {
+      pull.runs.push_back(runs[index]);
+      pull.list_versions.push_back(versions[index]);
+      continue;
+    }
+    queue_->SetAsked(runs[index], false);
+    const uint32_t wave = WaveOf(job_->waves(), runs[index].begin);
+    if (state == pb::PullReply::LACKS_PLACES &&
+        task_->state.sources.VersionOf(wave) == versions[index]) {
+      queue_->SetAside(wave);
+    }
+  }
+}
+
+// The intake has the pieces now, so nothing may be awaited before this.
+void Puller::NoteReceived(Pull& pull, uint64_t bytes) {
+  moved_ = host_->Now();
+  pb::TaskStatus& status = task_->status;
+  status.set_bytes_pulled(status.bytes_pulled() + bytes);
+  for (const SlotRange run : pull.runs) {
+    queue_->NoteReceived(run);
+    const uint32_t wave = WaveOf(job_->waves(), run.begin);
+    if (!job_->has_waves() || queue_->Lacks(wave)) continue;
+    status.set_lacks_wave(static_cast<int>(wave), false);
+    task_->TellDriver();
+  }
+  if (pull.peer.id() != task_->worker.id) {
+    const Duration took = moved_ - pull.asked;
+    ++pulls_done_;
+    slots_pulled_ += SlotsIn(pull.runs);
+    pull_time_ += took;
+    const auto weight = static_cast<int64_t>(std::min(pulls_done_, 4 * kPullsToCompare));
+    recent_pull_time_ += (took - recent_pull_time_) / weight;
+  }
+  PutBack(pull);
+}
+
+Task<> Puller::Call(Pull& pull, std::unique_ptr<OpenPulls::Pull> open) {
+  const Result<> received = co_await Try(Receive(pull));
+  open.reset();
+  pull.failed = !received.ok();
+  if (!received.Is(ErrorKind::kUnavailable)) NoteAnswer(pull);
+  pull.lacks_runs = received.Is(ErrorKind::kNotFound) || received.Is(ErrorKind::kCorrupt);
   if (!received.ok()) {
     // A source drops a puller that takes its frames too slowly, and the whole pull is then lost.
-    if (source.answering)
-      runs_at_once_ = std::min(runs_at_once_, DivideUp(source.asking.size(), 2));
-    source.retry_at = host_->Now() + kPauseBeforeRetry;
+    if (pull.answering && !pull.runs.empty())
+      runs_at_once_ = std::min(runs_at_once_, DivideUp(pull.runs.size(), 2));
+    pull.retry_at = host_->Now() + kPauseBeforeRetry;
   }
   task_->state.news.NotifyAll();
 }
 
-// The intake has the pieces now, so nothing may be awaited before this.
-void Puller::NoteReceived(Source& source, uint64_t bytes) {
-  moved_ = host_->Now();
-  pb::TaskStatus& status = task_->status;
-  status.set_bytes_pulled(status.bytes_pulled() + bytes);
-  for (const SlotRange run : source.asking) queue_->NoteReceived(run);
-  if (job_->has_waves() && !queue_->Lacks(source.wave)) {
-    status.set_lacks_wave(static_cast<int>(source.wave), false);
-    task_->TellDriver();
-  }
-  std::erase_if(source.runs,
-                [&](SlotRange run) { return std::ranges::binary_search(source.asking, run); });
-  if (source.peer.id() == task_->worker.id) return;
-  const Duration took = moved_ - source.asked;
-  ++pulls_done_;
-  slots_pulled_ += SlotsIn(source.asking);
-  pull_time_ += took;
-  const auto weight = static_cast<int64_t>(std::min(pulls_done_, 4 * kPullsToCompare));
-  recent_pull_time_ += (took - recent_pull_time_) / weight;
-}
-
-void Puller::NoteNoData(Source& source, pb::PullReply::Runs runs) {
-  source.awaits_runs = runs == pb::PullReply::COMING;
-  if (runs != pb::PullReply::LACK_PLACES) return;
-  if (task_->state.sources.VersionOf(source.wave) != source.list_version) return;
-  if (missed_.emplace(source.wave, source.list_version).second) task_->TellDriver();
-  queue_->SetAside(source.wave);
-}
-
-// False unless the runs are in this worker's memory, and there is room. A pull may be cancelled at
-// any time, so it must not wait for a disk.
-Task<bool> Puller::CopyOwn(Source& source, pb::Pull request) {
+// False unless some of the runs are in this worker's memory, none is on its disk, and there is
+// room. A pull may be cancelled at any time, so it must not wait for a disk.
+Task<bool> Puller::CopyOwn(Pull& pull, const pb::Pull& request) {
   JobState& state = task_->state;
-  if (source.awaits_runs || PrepareReply(state, request).runs() != pb::PullReply::READY)
-    co_return false;
+  const pb::PullReply reply = PrepareReply(state, request);
+  const std::vector<SlotRange> ready = RunsReady(request, reply);
+  if (ready.empty() || (!job_->has_waves() && ready != pull.runs)) co_return false;
   PieceReader pieces(state.plan, CellsOf(request));
-  for (const pb::SlotRange& run : request.runs()) {
-    const SlotRange slots = SlotsOf(run);
-    if (std::ranges::any_of(*state.runs.Get(slots), &RunPart::on_disk)) co_return false;
-    pieces.Add(state.runs.Get(slots));
+  for (const SlotRange run : ready) {
+    if (std::ranges::any_of(*state.runs.Get(run), &RunPart::on_disk)) co_return false;
+    pieces.Add(state.runs.Get(run));
   }
   const auto copy = [&](std::span<char> room) {
-    source.answering = true;
+    pull.answering = true;
     return host_->Offload([&pieces, room] { pieces.Read(room, /*past_cache=*/true); });
   };
   const uint64_t bytes = pieces.Locate();
   if (!co_await intake_->Take(bytes, copy)) co_return false;
-  source.asking.resize(request.runs_size());
-  NoteReceived(source, bytes);
-  Acknowledge(state, request);
+  NoteReply(pull, reply);
+  NoteReceived(pull, bytes);
+  for (const SlotRange run : ready) state.runs.Acknowledge(run, CellsOf(request));
   co_return true;
 }
 
-Task<> Puller::Receive(Source& source) {
+Task<> Puller::Receive(Pull& pull) {
   pb::Pull request;
   request.set_job(task_->state.job.id());
   SetRange(request, task_->places);
-  for (const SlotRange run : source.asking) SetRange(*request.add_runs(), run);
-  request.set_wave_opened(task_->state.sources.Opened(source.wave).value_or(0));
-  request.set_only_await(source.awaits_runs);
-  if (source.peer.id() == task_->worker.id) {
-    if (co_await CopyOwn(source, request)) co_return;
+  request.set_others_wait(task_->worker.counters.wave_pullers > 1);
+  for (const SlotRange run : pull.runs) {
+    SetRange(*request.add_runs(), run);
+    if (!job_->has_waves()) continue;
+    request.add_opened(task_->state.sources.Opened(WaveOf(job_->waves(), run.begin)).value_or(0));
   }
-  source.awaits_answer = source.peer.id() != task_->worker.id;
+  if (pull.peer.id() == task_->worker.id) {
+    if (co_await CopyOwn(pull, request)) co_return;
+  }
+  pull.awaits_answer = pull.peer.id() != task_->worker.id;
   RpcClient::Call call =
-      co_await task_->worker.rpc.Open(source.peer, kPullPatience + task_->state.slack);
+      co_await task_->worker.rpc.Open(pull.peer, kPullPatience + task_->state.slack);
   co_await call->Send(request);
   pb::PullReply reply;
   co_await call->Receive(reply);
-  NoteAnswer(source);
-  if (request.only_await() || reply.runs() != pb::PullReply::READY) {
-    NoteNoData(source, reply.runs());
-    co_return call.Finish();
-  }
-  CHECK(reply.runs_left() < source.asking.size());
-  source.asking.resize(source.asking.size() - reply.runs_left());
-  source.answering = true;
-  source.share_arrived = [&, before = call->wire_bytes_received()] {
+  NoteAnswer(pull);
+  CHECK(reply.runs_size() == request.runs_size());
+  NoteReply(pull, reply);
+  if (pull.runs.empty()) co_return call.Finish();
+  pull.answering = true;
+  pull.bytes = reply.bytes();
+  pull.share_arrived = [&, before = call->wire_bytes_received()] {
     const uint64_t arrived = std::min(call->wire_bytes_received() - before, reply.bytes());
     return static_cast<double>(arrived) / static_cast<double>(reply.bytes() + 1);
   };
-  const auto end = [](Source* ended) { ended->share_arrived = nullptr; };
-  std::unique_ptr<Source, decltype(end)> arrives(&source, end);
+  const auto end = [](Pull* ended) { ended->share_arrived = nullptr; };
+  std::unique_ptr<Pull, decltype(end)> arrives(&pull, end);
   co_await intake_->Receive(call.channel(), reply.bytes());
   arrives.reset();
-  NoteReceived(source, reply.bytes());
+  NoteReceived(pull, reply.bytes());
   const pb::Empty acknowledgement;
-  if (job_->has_waves()) {
-    if (!(co_await Try(call->Send(acknowledgement))).ok()) co_return;
-  }
+  if (job_->has_waves()) co_await call->Send(acknowledgement);
   call.Finish();
 }
 

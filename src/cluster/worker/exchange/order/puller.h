@@ -1,14 +1,15 @@
 // Pulls one range of cells from every run of a job, each slot exactly once.
 //
 // The receiver asks, so it alone decides how much is on its way to it. When runs are made again
-// elsewhere, in whatever parts, it asks only for the slots that it still lacks. A source that
-// is not ready, or stalls, takes no room in the window, and so holds up no other.
+// elsewhere, in whatever parts, it asks only for the slots that it still lacks. A source that is
+// not ready, or stalls, soon gives up its room in the window, and so holds up no other.
 #pragma once
 
 #include <cstdint>
 #include <functional>
 #include <list>
 #include <map>
+#include <memory>
 #include <vector>
 
 #include "cluster/worker/exchange/order/intake.h"
@@ -34,15 +35,14 @@ class Puller {
   Task<End> Run();
 
  private:
-  struct Source {
-    explicit Source(Host& host) : pull(host) {}
+  // One request to a source. If it fails, it stays to be tried again.
+  struct Pull {
+    explicit Pull(Host& host) : call(host) {}
 
     pb::Peer peer;
-    uint32_t number = 0;  // By which lists name it.
-    uint32_t wave = 0;
-    uint64_t list_version = 0;
-    std::vector<SlotRange> runs;    // Those still wanted.
-    std::vector<SlotRange> asking;  // Those of the latest pull.
+    uint32_t source = 0;
+    std::vector<SlotRange> runs;          // Those that it has yet to bring.
+    std::vector<uint64_t> list_versions;  // That have named each of those.
     Instant asked;
     Instant retry_at;
     bool awaits_answer = false;  // From another worker. A call that fails is none.
@@ -50,37 +50,54 @@ class Puller {
     bool asked_again = false;
     bool failed = false;
     bool lacks_runs = false;
-    bool awaits_runs = false;               // They are not made yet, so it asks for no data.
+    uint64_t bytes = 0;                     // Of its data.
     std::function<double()> share_arrived;  // While its data comes.
-    TaskGroup pull;
+    TaskGroup call;
 
-    [[nodiscard]] bool busy() const { return pull.running() > 0; }
+    [[nodiscard]] bool busy() const { return call.running() > 0; }
+  };
+
+  // How much of the window is taken, in pieces.
+  struct Window {
+    size_t width = 0;
+    size_t taken = 0;
+    size_t slow = 0;        // Pulls that have left it, but whose bytes are arriving.
+    size_t unanswered = 0;  // Pulls whose bytes may begin to arrive at any moment.
+    bool is_blocked = false;
+
+    [[nodiscard]] bool is_open() const;
   };
 
   bool FollowSources();
-  void FollowWaves();
-  size_t DropSources(const std::function<bool(Source&)>& unwanted);
-  std::list<Source>::iterator Drop(std::list<Source>::iterator source);
-  std::list<Source>::iterator TakeUpNext(size_t width);
+  [[nodiscard]] bool IsStillListed(const Pull& pull) const;
+  void PutBack(Pull& pull);
+  size_t DropPulls(const std::function<bool(const Pull&)>& unwanted);
   [[nodiscard]] bool MustLetGo() const;
   [[nodiscard]] uint64_t BytesExpected(uint64_t slots) const;
-  [[nodiscard]] std::vector<SlotRange> NextPull(const Source& source) const;
   [[nodiscard]] uint64_t PieceBytes() const;  // In waves.
+  [[nodiscard]] size_t PiecesIn(const std::vector<SlotRange>& runs) const;
+  [[nodiscard]] bool IsThin(const std::vector<SlotRange>& runs) const;
   [[nodiscard]] size_t Width() const;
+  [[nodiscard]] Window MeasureWindow() const;
+  bool TakeTurn(uint32_t source, size_t width);
+  [[nodiscard]] std::vector<SlotRange> RunsToAskFor(uint32_t source) const;
+  bool Admit(const std::vector<SlotRange>& runs, Window& window);
+  void AskAgain(const Window& window);
   double StartPulls();
+  void NoteIdle(double unused, Duration waited);
   void Report();
   void ReportBrokenLinks(Duration passed);
-  void Ask(Source& source);
+  void Ask(Pull& pull, std::vector<SlotRange> runs);
   [[nodiscard]] Duration UsualPullAtLeast(Instant now) const;
-  [[nodiscard]] bool IsLate(const Source& source, Instant now) const;
-  [[nodiscard]] bool IsInWindow(const Source& source, Instant now) const;
-  [[nodiscard]] bool HasStalled(const Source& source, Instant now) const;
-  void NoteAnswer(Source& source);
-  Task<> PullFrom(Source& source);
-  void NoteReceived(Source& source, uint64_t bytes);
-  void NoteNoData(Source& source, pb::PullReply::Runs runs);
-  Task<bool> CopyOwn(Source& source, pb::Pull request);
-  Task<> Receive(Source& source);
+  [[nodiscard]] Duration TimeInWindow() const;
+  [[nodiscard]] bool IsLate(const Pull& pull, Instant now) const;
+  [[nodiscard]] bool HasStalled(const Pull& pull, Instant now) const;
+  void NoteAnswer(Pull& pull);
+  void NoteReply(Pull& pull, const pb::PullReply& reply);
+  void NoteReceived(Pull& pull, uint64_t bytes);
+  Task<> Call(Pull& pull, std::unique_ptr<OpenPulls::Pull> open);
+  Task<bool> CopyOwn(Pull& pull, const pb::Pull& request);
+  Task<> Receive(Pull& pull);
 
   TaskContext* task_;
   Host* host_;
@@ -102,10 +119,9 @@ class Puller {
   Instant reported_;
   std::map<WorkerId, Duration> unanswered_for_;  // Also in pulls that have been given up.
 
-  std::map<uint32_t, uint64_t> missed_;  // By wave, the list that names a run without its places.
+  double seconds_held_ = 0;  // By sources, for the whole window. They have yet to count as idle.
 
-  std::multimap<WorkerId, uint32_t> waves_taken_;  // By source, of the next.
-  std::list<Source> sources_;                      // The lots that have been taken from the queue.
+  std::list<Pull> pulls_;
 };
 
 }  // namespace eshuf

@@ -196,11 +196,11 @@ void Outbox::Drop(SlotRange slots) {
   changed_.NotifyAll();
 }
 
-pb::PullReply::Runs Outbox::StateOf(SlotRange slots, CellRange places) const {
+pb::PullReply::Run Outbox::StateOf(SlotRange slots, CellRange places) const {
   const auto run = runs_.find(slots);
   if (run == runs_.end()) return pb::PullReply::COMING;
   const bool holds = run->second.parts && Holds(*run->second.parts, places);
-  return holds ? pb::PullReply::READY : pb::PullReply::LACK_PLACES;
+  return holds ? pb::PullReply::READY : pb::PullReply::LACKS_PLACES;
 }
 
 void Outbox::Acknowledge(SlotRange slots, CellRange places) {

@@ -50,7 +50,7 @@ class Outbox {
   void Drop(SlotRange slots);
 
   [[nodiscard]] auto slots() const { return std::views::keys(runs_); }
-  [[nodiscard]] pb::PullReply::Runs StateOf(SlotRange slots, CellRange places) const;
+  [[nodiscard]] pb::PullReply::Run StateOf(SlotRange slots, CellRange places) const;
 
   // These two are for a run that is ready for some places.
   [[nodiscard]] std::shared_ptr<const KeptRun> Get(SlotRange slots) const {
@@ -65,6 +65,8 @@ class Outbox {
   void Acknowledge(SlotRange slots, CellRange places);
 
   [[nodiscard]] uint64_t unsent_bytes() const;
+
+  [[nodiscard]] uint64_t runs_added() const { return runs_added_; }
 
   // Notified when a run comes, goes or is sent.
   Signal& changed() { return changed_; }
