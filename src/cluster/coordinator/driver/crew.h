@@ -51,7 +51,8 @@ class Crew {
 
   // The share of a task's wait for memory that is held against its worker. The wait is other
   // jobs' doing, and counts only so that a line that never moves is noticed.
-  [[nodiscard]] double WaitShare() const { return crowded() ? 1.0 / 16 : 0.5; }
+  static constexpr double kCrowdedWaitShare = 1.0 / 16;
+  [[nodiscard]] double WaitShare() const { return crowded() ? kCrowdedWaitShare : 0.5; }
 
   // What all of the job's waits grow by, because most workers stall or are slow.
   [[nodiscard]] Duration slack() const { return std::max(fleet_.slack(), 2 * (usual_stall_ - 1s)); }

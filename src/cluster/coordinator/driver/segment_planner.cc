@@ -2,9 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <map>
-#include <numeric>
-#include <ranges>
 #include <utility>
 
 #include "cluster/protocol/task_memory.h"
@@ -33,6 +30,15 @@ constexpr double kRescanShare = 0.25;
 constexpr double kFirstWaves = 2;
 constexpr double kFirstShareMin = 0.06;
 constexpr double kFirstShareMax = 0.25;
+
+// A worker must be among the slow ones at two checks in a row, which are this share of the job's
+// time apart.
+constexpr double kCheckShare = 0.04;
+constexpr Duration kCheckIntervalMax = 2 * kDeadAfter;
+
+// A pull costs about as much as so many bytes do, but on a slow link no more than this time.
+constexpr Duration kPullCostTime = 500us;
+constexpr double kPullCostBytes = 4096;
 
 // Beyond this share of the work, its pace is only that of the last workers.
 constexpr double kMostDone = 0.8;
@@ -295,6 +301,7 @@ SegmentPlanner::Survey SegmentPlanner::LookAhead() const {
   const size_t eligible = survey.workers.size();
   Outlook& outlook = survey.outlook;
   outlook.units_unowned = unowned_.size();
+  outlook.narrows = job_->has_waves();
   outlook.end_min = horizon_;
   outlook.rescan = RescanSeconds();
   outlook.gain_min = Seconds(kLateMargin + speeds_.usual_stall()) +
@@ -317,19 +324,22 @@ SegmentPlanner::Survey SegmentPlanner::LookAhead() const {
     const double units = std::max(std::round(attempt->places().size() / unit), 1.0);
     outlook.tasks.push_back({.worker = entry->second,
                              .units = static_cast<uint32_t>(units),
-                             .done = speeds_.DoneBy(*attempt),
-                             .narrows = job_->has_waves()});
+                             .done = speeds_.DoneBy(*attempt)});
   }
-  const double waves = job_->waves().count();
-  const bool is_early = waves > 0 && speeds_.cells_seen() <
-                                         cells_wanted_ * std::clamp(kFirstWaves / waves,
-                                                                    kFirstShareMin, kFirstShareMax);
+  if (job_->has_waves()) {
+    const double workers = static_cast<double>(sizing_.workers_on_time);
+    const double pulls = workers * job_->waves().count();
+    const double cost = std::min({pulls * kPullCostBytes * workers / (cell_bytes_ * cells_wanted_),
+                                  pulls * Seconds(kPullCostTime) / lap, 1.0});
+    const double heirs = std::ranges::count(survey.tasks, true, &Attempt::extra);
+    outlook.heir_cost = cost * cells_wanted_ / workers / unit;
+    outlook.gain_min += lap * cost * heirs / workers;
+  }
   const bool all_stall = std::ranges::all_of(crew_->Eligible(), [this](const Member* one) {
     return speeds_.stalled().contains(one->id());
   });
   for (size_t index = 0; const Member* worker : survey.workers) {
-    auto [speed, speed_max, delay] = speeds_.Of(worker->id());
-    if (is_early) speed_max = std::max(speed_max, capacity_);
+    const auto [speed, speed_max, delay] = speeds_.Of(worker->id());
     outlook.workers.push_back({.speed = speed / unit,
                                .speed_max = speed_max / unit,
                                .delay = delay,
@@ -363,12 +373,34 @@ void SegmentPlanner::OpenWaitingShare() {
   bid_.tasks_waiting = waiting_.size();
 }
 
+// In waves, a gap in speed must last before a task is split for it. A stall has done so already.
+void SegmentPlanner::DoubtPassingGaps(Survey& survey) {
+  const Instant now = fleet_.host.Now();
+  const double first_share =
+      std::clamp(kFirstWaves / job_->waves().count(), kFirstShareMin, kFirstShareMax);
+  Outlook& outlook = survey.outlook;
+  for (Outlook::Worker& worker : outlook.workers) worker.may_give = worker.delay > 0;
+  const double seen = speeds_.cells_seen() / cells_wanted_;
+  if (now < next_check_ || seen < first_share / 2) return;
+  next_check_ = now + std::chrono::duration_cast<Duration>(
+                          1s * std::min(kCheckShare * lap_, Seconds(kCheckIntervalMax)));
+  const std::set<WorkerId> before = std::exchange(slow_, {});
+  const std::vector<double> ends = EndsOf(outlook);
+  for (size_t index = 0; index < ends.size(); ++index) {
+    if (ends[index] <= horizon_ + (outlook.gain_min / 2)) continue;
+    const WorkerId worker = survey.workers[index]->id();
+    slow_.insert(worker);
+    outlook.workers[index].may_give |= seen >= first_share && before.contains(worker);
+  }
+}
+
 // Neighbouring units go to one heir as one task, since each task makes pulls of its own.
 void SegmentPlanner::Split() {
   OpenWaitingShare();
   if (attempts_->Orders().empty() && open_.empty()) return;
   Settle();
   Survey survey = LookAhead();
+  if (job_->has_waves()) DoubtPassingGaps(survey);
   const Splits splits = PlanSplits(survey.outlook);
   for (size_t index = 0; const Attempt* task : survey.tasks) {
     const uint32_t kept = splits.kept[index];

@@ -107,6 +107,7 @@ class SegmentPlanner {
   [[nodiscard]] uint32_t RoomOf(const Member& worker, uint64_t memory_taken) const;
   [[nodiscard]] Survey LookAhead() const;
   [[nodiscard]] bool MayRedo(const Attempt& attempt) const;
+  void DoubtPassingGaps(Survey& survey);
   void OpenWaitingShare();
   void Split();
 
@@ -140,6 +141,8 @@ class SegmentPlanner {
   Instant began_ = fleet_.host.Now();  // With the first task.
   double most_done_ = 0;               // The share of the work that was done, before any was lost.
   double lap_ = 0;  // The seconds that all of it takes at that pace, with the waits for senders.
+  Instant next_check_;
+  std::set<WorkerId> slow_;  // At the last check.
   bool split_due_ = true;
   Scheduler::Bid bid_;
 };

@@ -21,6 +21,12 @@ constexpr double kPatienceShare = 0.2;
 constexpr double kStallGrowth = 3;
 constexpr double kSilenceGrowth = 8;
 
+// A stall is usual once a third of the workers have had one as long.
+constexpr double kUsualShare = 0.67;
+
+// A worker may be so many standard errors quicker than it has seemed.
+constexpr double kErrorsMax = 3;
+
 // A stall is remembered for so many times its length.
 constexpr double kStallMemory = 30;
 
@@ -41,13 +47,39 @@ const double kMargin = Seconds(kLateMargin);
 const double kAnswerTime = Seconds(kStatusWait) + kMargin;
 const double kMemoryMin = Seconds(kDeadAfter);
 
-double LowerMedian(std::vector<double> values) {
-  const auto middle = values.begin() + ((std::ssize(values) - 1) / 2);
-  std::ranges::nth_element(values, middle);
-  return *middle;
+double Quantile(std::vector<double> values, double share) {
+  const auto place =
+      values.begin() + static_cast<ptrdiff_t>(share * static_cast<double>(values.size() - 1));
+  std::ranges::nth_element(values, place);
+  return *place;
 }
 
 }  // namespace
+
+Speeds::Effort Speeds::Effort::Of(double cells, double seconds, double idle) {
+  return {.cells = cells,
+          .seconds = seconds,
+          .idle = idle,
+          .cells_squared = cells * cells,
+          .seconds_squared = seconds * seconds,
+          .products = cells * seconds};
+}
+
+Speeds::Effort Speeds::Effort::Plus(const Effort& more, double share_kept) const {
+  const double squared = share_kept * share_kept;
+  return {.cells = (share_kept * cells) + more.cells,
+          .seconds = (share_kept * seconds) + more.seconds,
+          .idle = (share_kept * idle) + more.idle,
+          .cells_squared = (squared * cells_squared) + more.cells_squared,
+          .seconds_squared = (squared * seconds_squared) + more.seconds_squared,
+          .products = (squared * products) + more.products};
+}
+
+double Speeds::Effort::Error() const {
+  const double speed = Speed();
+  return std::sqrt(
+      std::max(cells_squared - (2 * speed * products) + (speed * speed * seconds_squared), 0.0));
+}
 
 double Speeds::DoneBy(const Attempt& attempt) const {
   const pb::TaskStatus& status = attempt.status;
@@ -104,11 +136,16 @@ void Speeds::Count(WorkerId worker, Track& track, const News& news, const Settin
   const double busy = std::max(passed - *news.seconds_idle, 0.0) *
                       (news.awaits_sources && news.cells == 0 ? kStuckShare : 1);
   const double explained = track.usual.cells > 0 ? news.cells / track.usual.Speed() : 0;
-  if (news.has_work_left)
-    track.lately.Add({news.cells, std::min(busy, std::max(explained, kAnswerTime))});
+  if (news.has_work_left) {
+    const double counted = std::min(busy, std::max(explained, kAnswerTime));
+    const double idle = std::min(*news.seconds_idle, passed);
+    track.lately =
+        track.lately.Plus(counted < busy ? Effort{.cells = news.cells, .seconds = counted}
+                                         : Effort::Of(news.cells, busy, idle));
+  }
   track.stall += busy;
   const double memory = (setting.horizon / 2) + (kTimesPlausibleMax * usual_stall_);
-  track.usual.Fade(std::exp(-busy / std::max(memory, kMemoryMin)));
+  track.usual = track.usual.Plus({}, std::exp(-busy / std::max(memory, kMemoryMin)));
   const Effort all = track.Total();
   if (track.lately.cells <= kStallSpeed * all.Speed() * track.lately.seconds) return;
   track.longest =
@@ -122,8 +159,7 @@ void Speeds::Follow(std::span<const Attempt* const> tasks, const Setting& settin
   const double passed = Seconds(setting.now - followed_.value_or(setting.now));
   followed_ = setting.now;
   crowded_ = setting.crowded;
-  all_.Fade(std::exp(-passed / kMemoryMin));
-  all_.seconds += passed;
+  all_ = all_.Plus({.seconds = passed}, std::exp(-passed / kMemoryMin));
   for (auto& [worker, track] : tracks_) {
     std::erase_if(track.tasks, [this](const Seen& one) { return one.review != review_; });
     track.longest = std::max(track.longest - (passed / kStallMemory), 0.0);
@@ -149,15 +185,14 @@ void Speeds::Compare(const Setting& setting) {
   std::vector<double> stalls;
   double plausible = Seconds(work_.stall_guess);
   for (const auto& [worker, track] : tracks_) {
-    const auto [cells, seconds] = track.Total();
-    if (cells > 0 && seconds > 0) speeds.push_back(cells / seconds);
+    if (const double speed = track.Total().Speed(); speed > 0) speeds.push_back(speed);
     stalls.push_back(std::max(track.longest, track.stall + track.silence));
     plausible = std::max(plausible, track.longest);
   }
-  if (!speeds.empty()) median_ = LowerMedian(std::move(speeds));
-  usual_stall_ = tracks_.size() > 1
-                     ? std::min(LowerMedian(std::move(stalls)), kTimesPlausibleMax * plausible)
-                     : tracks_.begin()->second.longest;
+  if (!speeds.empty()) median_ = Quantile(std::move(speeds), 0.5);
+  usual_stall_ = tracks_.size() > 1 ? std::min(Quantile(std::move(stalls), kUsualShare),
+                                               kTimesPlausibleMax * plausible)
+                                    : tracks_.begin()->second.longest;
   const bool is_known = any_delivered_ || work_.visible_share == 1;
   const double usual = std::max(usual_stall_, is_known ? 0 : Seconds(work_.stall_guess));
   patience_ = (1.5 * usual * (crowded_ ? kCrowdSpread : 1)) + kMargin + setting.slack +
@@ -168,19 +203,22 @@ void Speeds::Compare(const Setting& setting) {
   }
 }
 
-// Progress comes in bursts between stalls, whose errors add up as in a random walk.
+// Progress comes in bursts between stalls. A speed is the less certain the more its worker has been
+// idle, and the part of a task that does not show is a guess.
 Speeds::Forecast Speeds::Of(WorkerId worker) const {
   const auto found = tracks_.find(worker);
   const Track none;
   const Track& track = found != tracks_.end() ? found->second : none;
-  const double least = median_ / 1e6;
-  const auto [cells, seconds] = track.Total();
-  const double doubt = kMargin + std::sqrt(usual_stall_ * std::max(seconds, usual_stall_));
-  const double speed =
-      std::clamp((cells + (median_ * doubt)) / (seconds + doubt), least, kSpeedupMax * median_);
-  const double most =
-      seconds > doubt ? (cells + work_.step) / (seconds - doubt) : kSpeedupMax * median_;
-  // The part of a task that does not show is a guess.
+  const Effort total = track.Total();
+  const double doubt = kMargin + usual_stall_;
+  const double speed = std::clamp((total.cells + (median_ * doubt)) / (total.seconds + doubt),
+                                  median_ / 1e6, kSpeedupMax * median_);
+  double most = kSpeedupMax * median_;
+  if (total.seconds > doubt) {
+    const double error = work_.visible_share == 1 ? kErrorsMax * total.Error() : 0;
+    most = (total.cells + std::max(error, work_.step)) / (total.seconds - doubt) *
+           (1 + (total.idle / (total.idle + total.seconds)));
+  }
   const double spread = (2 - work_.visible_share) * (crowded_ ? kCrowdSpread : 1);
   const double overdue = std::max(track.stall + track.silence - patience_, 0.0);
   return {.speed = speed,

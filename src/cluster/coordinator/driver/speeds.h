@@ -68,19 +68,27 @@ class Speeds {
   // Those whose stall has outlasted the patience.
   [[nodiscard]] const std::set<WorkerId>& stalled() const { return stalled_; }
 
-  // The longest recent stall of the median worker. Slow disks make it minutes.
+  // How long stalls have lately been on many workers. Slow disks make it minutes.
   [[nodiscard]] Duration usual_stall() const {
     return std::chrono::duration_cast<Duration>(1s * usual_stall_);
   }
 
  private:
+  // Sums over the intervals between a worker's answers.
   struct Effort {
     double cells = 0;
-    double seconds = 0;
+    double seconds = 0;  // Busy.
+    double idle = 0;
+    double cells_squared = 0;
+    double seconds_squared = 0;
+    double products = 0;
 
-    void Add(Effort more) { *this = {cells + more.cells, seconds + more.seconds}; }
-    void Fade(double kept) { *this = {kept * cells, kept * seconds}; }
+    static Effort Of(double cells, double seconds, double idle);
+    [[nodiscard]] Effort Plus(const Effort& more, double share_kept = 1) const;
     [[nodiscard]] double Speed() const { return seconds > 0 ? cells / seconds : 0; }
+
+    // The standard error of `cells`, going by how much the intervals differ.
+    [[nodiscard]] double Error() const;
   };
   struct Seen {
     AttemptId task;
@@ -108,9 +116,7 @@ class Speeds {
     double silence = 0;  // Beyond that.
     double longest = 0;  // Of its recent stalls that have ended.
 
-    [[nodiscard]] Effort Total() const {
-      return {usual.cells + lately.cells, usual.seconds + lately.seconds};
-    }
+    [[nodiscard]] Effort Total() const { return usual.Plus(lately); }
   };
 
   void Note(const Attempt& attempt);

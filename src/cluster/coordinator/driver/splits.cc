@@ -16,14 +16,17 @@ namespace {
 // The search for the common end stops when it is known to this share.
 constexpr double kPrecision = 0.002;
 
+constexpr double kCautionInARound = 0.4;
+
 uint64_t Sum(const std::vector<uint32_t>& units) {
   return std::reduce(units.begin(), units.end(), uint64_t{0});
 }
 
 class Splitter {
  public:
-  Splitter(const Outlook& outlook, double gain_min)
-      : outlook_(&outlook), gain_min_(gain_min), left_(outlook.workers.size()) {
+  // A donor gets this share of the benefit of the doubt, and must gain this share of `gain_min`.
+  Splitter(const Outlook& outlook, double caution)
+      : outlook_(&outlook), caution_(caution), left_(outlook.workers.size()) {
     for (const Outlook::Task& task : outlook.tasks) {
       CHECK(task.units > 0 && task.done >= 0 && task.done <= 1);
       left_.at(task.worker) += task.units * (1 - task.done);
@@ -62,13 +65,15 @@ class Splitter {
 
   [[nodiscard]] bool IsDonor(size_t worker, double end) const {
     const Outlook::Worker& one = outlook_->workers[worker];
-    return one.delay + (left_[worker] / one.speed_max) > end + gain_min_;
+    const double speed = std::lerp(one.speed, one.speed_max, caution_);
+    return one.may_give &&
+           one.delay + (left_[worker] / speed) > end + (caution_ * outlook_->gain_min);
   }
 
   [[nodiscard]] uint32_t UnitsTakenBy(size_t worker, double end) const {
     const Outlook::Worker& one = outlook_->workers[worker];
     return static_cast<uint32_t>(
-        std::clamp<double>((end - EndOf(worker)) * one.speed, 0, one.room));
+        std::clamp<double>((end - EndOf(worker, outlook_->heir_cost)) * one.speed, 0, one.room));
   }
 
   // A donor first gives up the units of which it has pulled the least. Returns nothing if the
@@ -82,7 +87,7 @@ class Splitter {
       const double excess = (EndOf(task.worker, -shed[task.worker]) - end) * donor.speed;
       if (!IsDonor(task.worker, end) || excess <= 0) continue;
       if (task.done * outlook_->rescan > end) return std::nullopt;
-      const bool keeps_some = task.narrows && excess < task.units * (1 - task.done);
+      const bool keeps_some = outlook_->narrows && excess < task.units * (1 - task.done);
       kept[index] = keeps_some ? static_cast<uint32_t>(task.units - (excess / (1 - task.done))) : 0;
       shed[task.worker] += (task.units - kept[index]) * (1 - task.done);
     }
@@ -97,10 +102,11 @@ class Splitter {
     if (KeptFor(early)) return early;
     double late = std::max(early, outlook_->rescan);
     for (size_t worker = 0; worker < left_.size(); ++worker) {
-      late = std::max(late, EndOf(worker, outlook_->workers[worker].room + 1.0));
+      late =
+          std::max(late, EndOf(worker, outlook_->workers[worker].room + 1 + outlook_->heir_cost));
     }
     if (!KeptFor(late)) return late;
-    while (late - early > kPrecision * (late + gain_min_ + kPrecision)) {
+    while (late - early > kPrecision * (late + outlook_->gain_min + kPrecision)) {
       const double middle = std::midpoint(early, late);
       (KeptFor(middle) ? late : early) = middle;
     }
@@ -128,7 +134,7 @@ class Splitter {
   }
 
   const Outlook* outlook_;
-  double gain_min_;
+  double caution_;
   std::vector<double> left_;      // Units, by worker.
   std::vector<uint32_t> whole_;   // Units, by task.
   std::vector<size_t> may_give_;  // Tasks, those with the least done first.
@@ -136,12 +142,22 @@ class Splitter {
 
 }  // namespace
 
+std::vector<double> EndsOf(const Outlook& outlook) {
+  std::vector<double> ends;
+  ends.reserve(outlook.workers.size());
+  for (const Outlook::Worker& worker : outlook.workers) ends.push_back(worker.delay);
+  for (const Outlook::Task& task : outlook.tasks) {
+    ends.at(task.worker) += task.units * (1 - task.done) / outlook.workers[task.worker].speed;
+  }
+  return ends;
+}
+
 // Each round of splits makes waves come again, and gives the heirs one more task. So once a round
 // is due, the workers that would need the next one join it.
 Splits PlanSplits(const Outlook& outlook) {
-  Splits splits = Splitter(outlook, outlook.gain_min).Plan();
-  if (Sum(splits.taken) <= outlook.units_unowned) return splits;
-  return Splitter(outlook, outlook.gain_min / 3).Plan();
+  Splits splits = Splitter(outlook, 1).Plan();
+  if (!outlook.narrows || Sum(splits.taken) <= outlook.units_unowned) return splits;
+  return Splitter(outlook, kCautionInARound).Plan();
 }
 
 }  // namespace eshuf

@@ -18,17 +18,19 @@ struct Outlook {
     double speed_max = 1;  // The most that the measurements allow.
     double delay = 0;      // The seconds before it is expected to get on.
     uint32_t room = 0;     // How many more units it may be given.
+    bool may_give = true;
   };
   struct Task {
     size_t worker = 0;
     uint32_t units = 0;
-    double done = 0;      // The share of its work.
-    bool narrows = true;  // If not, it keeps all its units or none.
+    double done = 0;  // The share of its work.
   };
 
   std::vector<Worker> workers;
   std::vector<Task> tasks;
   uint32_t units_unowned = 0;
+  bool narrows = true;   // If not, a task keeps all its units or none.
+  double heir_cost = 0;  // In units. An heir makes a pull for each run, however little it takes.
 
   // All are in seconds from now.
   double end_min = 0;   // The job cannot end sooner, whoever has the units.
@@ -42,6 +44,9 @@ struct Splits {
 
   bool operator==(const Splits&) const = default;
 };
+
+// The seconds that each worker needs for the tasks that it has.
+std::vector<double> EndsOf(const Outlook& outlook);
 
 // Every unit that is given up is taken, and no worker both gives and takes. Unowned units are taken
 // first. While some of those find no room, no task is split.

@@ -94,7 +94,8 @@ void Stragglers::AddSlowReaders(std::span<const Attempt* const> partitions,
                                 std::set<WorkerId>& slow) {
   const Instant now = fleet_.host.Now();
   const auto wait_share = [this](WorkerId worker) {
-    return in_waves_ && (*crew_)[worker].unsent_bytes > 0 ? 0 : crew_->WaitShare();
+    if (!in_waves_) return crew_->WaitShare();
+    return (*crew_)[worker].unsent_bytes > 0 ? 0 : Crew::kCrowdedWaitShare;
   };
   runs_.Follow(partitions, {.now = now,
                             .slack = Seconds(Patience()),
@@ -166,9 +167,10 @@ bool Stragglers::MayDoWithout(WorkerId worker) const {
 void Stragglers::AddToScores(const std::set<WorkerId>& slow, const std::set<WorkerId>& awaited,
                              size_t pullers) {
   if (!keeps_score_) return;
+  if (!awaited.empty()) excused_until_ = reviewed_ + kRestAfterFailure;
   const Duration waited = std::min(fleet_.host.Now() - reviewed_, kStatusWait);
   for (const WorkerId worker : slow) {
-    if (crew_->IsSilent(worker)) continue;
+    if (crew_->IsSilent(worker) || reviewed_ < excused_until_) continue;
     fleet_.roster.AddToScore(worker, Seconds(waited) / Seconds(kLateMargin + crew_->slack()));
   }
   const double weight = std::min(

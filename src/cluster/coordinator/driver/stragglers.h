@@ -47,6 +47,7 @@ class Stragglers {
   BrokenLinks broken_links_;
   Instant began_;
   Instant reviewed_;
+  Instant excused_until_;  // Tasks may be slow because they have waited for a source.
   std::map<WorkerId, Instant> awaited_since_;  // By enough pullers.
   std::map<WorkerId, Instant> found_;          // When each was last found slow or awaited.
 };
