@@ -10,7 +10,7 @@
 namespace eshuf::sim {
 namespace {
 
-constexpr Duration kStep = 20ms;
+constexpr Duration kStep = 40ms;
 constexpr double kDiskSpeed = 2.25;  // Where 1 is a usual link's.
 constexpr double kRoundingSlots = 1e-6;
 
@@ -227,11 +227,13 @@ void StandInTasks::SendRuns(Job& job, double& bytes) {
         std::exchange(run.bytes_sent, std::min(run.bytes, run.bytes_sent + bytes));
     bytes -= run.bytes_sent - before;
     StandInExchange::Wave& wave = exchange_->WaveOf(job.job.id(), run.wave);
-    for (auto slot = wave.sent.lower_bound(run.slots.begin);
-         const uint32_t number : std::views::iota(run.slots.begin, run.slots.end)) {
-      slot = wave.sent.try_emplace(slot, number);
-      const double more = std::max((run.bytes_sent / run.bytes) - slot->second, 0.0);
-      (slot++)->second += more;
+    const uint32_t stripe = job.job.waves().stripe_slots();
+    const uint32_t first =
+        (run.slots.begin / stripe / job.job.waves().count() * stripe) + (run.slots.begin % stripe);
+    wave.sent.resize(SlotsInWave(job.job.waves(), job.job.slots(), run.wave));
+    for (double& sent : std::span(wave.sent).subspan(first, run.slots.size())) {
+      const double more = std::max((run.bytes_sent / run.bytes) - sent, 0.0);
+      sent += more;
       wave.slots_sent += more;
     }
     run.slots_before = wave.slots_sent;

@@ -34,10 +34,10 @@ class StandInExchange {
   struct Wave {
     uint64_t opened = 0;
     double slots_sent = 0;
-    double slots_received = 0;        // By the median receiver.
-    std::map<uint32_t, double> sent;  // The part of each slot, since a run may be made twice.
-    std::vector<CellRange> places;    // Of its first run. Without any, it holds all.
-    std::vector<double> receipts;     // The slots that each receiver has, within one step.
+    double slots_received = 0;      // By the median receiver.
+    std::vector<double> sent;       // The part of each of its slots, since a run may be made twice.
+    std::vector<CellRange> places;  // Of its first run. Without any, it holds all.
+    std::vector<double> receipts;   // The slots that each receiver has, within one step.
   };
 
   explicit StandInExchange(Host& host) : host_(&host), steps_(host) {}

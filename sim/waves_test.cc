@@ -213,6 +213,33 @@ TEST(Waves, AShortPauseCostsNoSecondLap) {
   EXPECT_LT(cost.repeated, 0.2);
 }
 
+// The share of their links that the other workers use meanwhile.
+Task<> PauseAndWatchLinks(Cluster& cluster, double& used) {
+  constexpr Duration kPause = 4s;
+  const auto received = [&cluster] {
+    uint64_t bytes = 0;
+    for (const Machine& machine : cluster.machines | std::views::take(kMachines)) {
+      bytes += machine.hardware->link_in.bytes_served;
+    }
+    return static_cast<double>(bytes);
+  };
+  ++Victim(cluster).process.pauses;
+  const double before = received();
+  co_await cluster.client.Sleep(kPause);
+  const auto link =
+      static_cast<double>(cluster.machines.front().hardware->speeds.link_bytes_per_second);
+  used = (received() - before) / (link * Seconds(kPause) * (kMachines - 1));
+  --Victim(cluster).process.pauses;
+}
+
+TEST(Waves, TheOtherWorkersKeepTheirLinksBusyWhileOneIsPaused) {
+  double used = 0;
+  CostOf([&used](Cluster& cluster) {
+    cluster.board.carriers.Spawn(PauseAndWatchLinks(cluster, used));
+  });
+  EXPECT_GT(used, 0.85);
+}
+
 Task<> CancelOneAndTimeTheNext(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", kJobBytes, 80 * kMachines);
   const double usual = co_await TimeJob(api, "data", "first", /*spare=*/false);

@@ -69,6 +69,34 @@ class KeptRunTest : public testing::Test {
   RunRoom room_{*disk_, spares_, kMemoryBytes};
 };
 
+TEST_F(KeptRunTest, ARunThatKeepsOnlySomePlacesGivesTheSameBytesForThose) {
+  const auto keep = [&](const KeptRun& run, const std::vector<CellRange>& places, bool on_disk) {
+    KeptRun kept;
+    for (const RunPart& part : run) {
+      const uint64_t bytes = BytesOfPlaces(part, places);
+      kept.push_back(host_->Run(room_.Take(*host_, files_, bytes, on_disk ? kGiB : 0)));
+      EXPECT_EQ(kept.back().on_disk, on_disk);
+      kept.back().places = CellFilter(places, plan_.cells);
+      CopyPlaces(part, places, plan_.cells, kept.back());
+    }
+    return kept;
+  };
+  const KeptRun whole = Make(plan_, 0);
+  const KeptRun packed = keep(whole, {{0, 10}, {40, 90}, {290, 300}}, /*on_disk=*/false);
+  const KeptRun on_disk = keep(packed, {{50, 90}, {290, 300}}, /*on_disk=*/true);
+  for (const CellRange range : {CellRange{50, 90}, {61, 75}, {290, 300}}) {
+    EXPECT_EQ(Read(plan_, packed, range), Read(plan_, whole, range));
+    EXPECT_EQ(Read(plan_, on_disk, range), Read(plan_, whole, range));
+  }
+  EXPECT_FALSE(Holds(on_disk, {49, 90}));
+
+  const RunPart& part = on_disk.front();
+  std::string last(1, '\0');
+  part.file->Read(part.offset + part.bytes - 1, last);
+  part.file->Write(part.offset + part.bytes - 1, std::string(1, static_cast<char>(~last[0])));
+  EXPECT_THROW(Read(plan_, on_disk, {290, 300}), Error);
+}
+
 TEST_F(KeptRunTest, MemoryGivesTheBytesThatDiskGivesWhateverTheFrames) {
   const KeptRun on_disk = Make(plan_, kGiB);
   const KeptRun in_memory = Make(plan_, 0);
