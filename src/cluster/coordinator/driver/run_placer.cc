@@ -202,7 +202,11 @@ WorkerId RunPlacer::Choose(uint32_t slot, std::span<const WorkerId> holders, Wor
     const WorkerId quickest = std::ranges::min(holders, {}, [this](WorkerId worker) {
       return std::tuple(crew_->Rank(worker), queues_.WavesToSend(worker));
     });
-    if (queues_.IsClearlyQuicker(quickest, holder)) holder = quickest;
+    if (queues_.IsClearlyQuicker(quickest, holder)) {
+      // The shares stay as they were, or later waves would try to give the block back.
+      leads_[quickest] -= counted;
+      leads_[std::exchange(holder, quickest)] += counted;
+    }
   }
   if (!crew_->IsOutgrown(holder)) return FindSeated(holder, previous);
   const WorkerId larger = FindRoom(slot, 0, kNobody);

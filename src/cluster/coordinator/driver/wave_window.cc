@@ -1,10 +1,8 @@
 #include "cluster/coordinator/driver/wave_window.h"
 
 #include <algorithm>
+#include <deque>
 #include <numeric>
-#include <utility>
-
-#include "runtime/base/stride.h"
 
 namespace eshuf {
 namespace {
@@ -15,9 +13,8 @@ bool IsDue(uint32_t wave, std::span<const uint8_t> needed, std::span<const uint8
 
 }  // namespace
 
-WaveWindow::WaveWindow(uint32_t count) : count_(count), circle_(count) {
-  std::iota(circle_.begin(), circle_.end(), 0);
-  places_ = circle_;
+WaveWindow::WaveWindow(uint32_t count) : line_(count), has_opened_(count) {
+  std::iota(line_.begin(), line_.end(), 0);
 }
 
 bool WaveWindow::IsOpen(uint32_t wave) const { return std::ranges::count(open_, wave) > 0; }
@@ -25,18 +22,14 @@ bool WaveWindow::IsOpen(uint32_t wave) const { return std::ranges::count(open_, 
 bool WaveWindow::Adopt(uint32_t wave) {
   if (IsOpen(wave)) return false;
   open_.insert(std::ranges::upper_bound(open_, wave), wave);
-  next_ = (places_[open_.back()] + 1) % count_;
+  std::fill_n(has_opened_.begin(), wave + 1, true);
   return true;
 }
 
-void WaveWindow::Remix() {
-  const uint64_t stride = SpreadingStride(count_);
-  const std::vector<uint32_t> before = circle_;
-  for (uint32_t place = 0; place < count_; ++place) {
-    circle_[place] = before[(next_ + (place * stride)) % count_];
-    places_[circle_[place]] = place;
-  }
-  next_ = 0;
+void WaveWindow::MoveToBack(uint32_t wave) {
+  std::erase(line_, wave);
+  line_.push_back(wave);
+  has_opened_[wave] = true;
 }
 
 std::vector<uint32_t> WaveWindow::Close(std::span<const uint8_t> needed,
@@ -51,15 +44,21 @@ std::vector<uint32_t> WaveWindow::Close(std::span<const uint8_t> needed,
 
 std::vector<uint32_t> WaveWindow::Open(std::span<const uint8_t> needed, size_t most,
                                        std::span<const uint8_t> awaited) {
-  const size_t needed_before = std::exchange(needed_, std::ranges::count(needed, 1));
-  if (needed_ > needed_before) Remix();
+  std::deque<uint32_t> fresh;
+  std::deque<uint32_t> repeats;
+  for (const uint32_t wave : line_) {
+    if (most == 0 || !IsDue(wave, needed, awaited) || IsOpen(wave)) continue;
+    (has_opened_[wave] ? repeats : fresh).push_back(wave);
+  }
   std::vector<uint32_t> opened;
-  for (uint32_t step = 0, first = next_; step < count_ && opened.size() < most; ++step) {
-    const uint32_t wave = circle_[(first + step) % count_];
-    if (!IsDue(wave, needed, awaited) || IsOpen(wave)) continue;
-    open_.push_back(wave);
-    opened.push_back(wave);
-    next_ = (first + step + 1) % count_;
+  while (opened.size() < most && !(fresh.empty() && repeats.empty())) {
+    const bool is_repeat = !repeats.empty() && (fresh.empty() || repeats_owed_ >= 1);
+    repeats_owed_ +=
+        is_repeat ? -1 : static_cast<double>(repeats.size()) / static_cast<double>(fresh.size());
+    if (repeats.empty() || fresh.empty()) repeats_owed_ = 0;
+    std::deque<uint32_t>& kind = is_repeat ? repeats : fresh;
+    MoveToBack(open_.emplace_back(opened.emplace_back(kind.front())));
+    kind.pop_front();
   }
   return opened;
 }

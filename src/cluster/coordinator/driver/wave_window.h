@@ -1,12 +1,11 @@
 // Which of a job's waves are open, that is, have their runs made.
 //
-// The waves come round in a circle. One is opened only if it is needed, and closes once it is not.
-// A task that joins late or falls behind gets what it missed in the next lap, so a first attempt
-// and a recovery are the same thing.
+// A wave is opened only if it is needed, and closes once it is not. A task that joins late or falls
+// behind gets what it has missed when those waves open again, so a first attempt and a recovery are
+// the same thing.
 //
-// A wave that comes again for a few tasks keeps the disks busy and hardly the links, and one that
-// all tasks need does the reverse. So whenever passed waves are needed again, the circle is walked
-// with a new stride, which mixes the two kinds evenly.
+// A wave that comes again for a few tasks keeps the disks busy and hardly the links, and a new one
+// does the reverse. So the two kinds are mixed evenly, and end together.
 #pragma once
 
 #include <cstdint>
@@ -33,14 +32,12 @@ class WaveWindow {
   [[nodiscard]] bool IsOpen(uint32_t wave) const;
 
  private:
-  void Remix();
+  void MoveToBack(uint32_t wave);
 
-  uint32_t count_;
-  std::vector<uint32_t> circle_;
-  std::vector<uint32_t> places_;  // In the circle, by wave.
-  uint32_t next_ = 0;             // A place.
+  std::vector<uint32_t> line_;  // All waves. Those that have opened go to the back.
+  std::vector<bool> has_opened_;
   std::vector<uint32_t> open_;
-  size_t needed_ = count_;  // At the last turn.
+  double repeats_owed_ = 0;  // For the new waves that have opened.
 };
 
 }  // namespace eshuf
