@@ -213,7 +213,7 @@ void StandInTasks::MakeRuns(Job& job, double& bytes) {
     if (!ends) return;
     task.status.set_done(true);
     Tell(task);
-    if (!is_paced) continue;
+    if (!job.job.has_waves()) continue;
     job.unsent.push_back({.wave = WaveOf(job.job.waves(), key.range.begin),
                           .slots = {.begin = key.range.begin, .end = key.range.end},
                           .bytes = task.bytes_to_send});

@@ -115,6 +115,7 @@ bool RunPlanner::Turn(std::vector<uint8_t> needed, PlacesLacking places_lacking)
   for (const uint32_t wave : window_.Open(needed, WavesToOpen(), awaited_)) {
     Open(wave, /*adopted=*/false);
   }
+  has_waves_to_open_ = std::ranges::count(needed, 1) > std::ssize(window_.open());
   return !closed.empty();
 }
 
@@ -241,13 +242,15 @@ const RunPlanner::Details& RunPlanner::DetailsOf(uint32_t wave) {
     places += range.size();
   }
   if (places > cells_ / 4 * 3) details.clear_wanted();
+  pb::RunTask pace;
   if (places > 0) {
     const uint64_t stripes = sizing_.partition_tasks_at_once + kStripesInHand;
-    details.set_unsent_bytes_max(
+    pace.set_unsent_bytes_max(
         ShareStart(slots_->bytes(), stripes * waves_.stripe_slots(), slots_->size()) + 1);
   }
   const double share = details.wanted().empty() ? 1 : 1.0 * places / cells_;
   return entry->second = {.task = details.SerializeAsString(),
+                          .pace = pace.SerializeAsString(),
                           .slot_load = std::max(share, kScanLoad)};
 }
 
@@ -266,7 +269,10 @@ bool RunPlanner::StartTask(WorkerId worker) {
     details.set_awaited(attempts_->Count(pb::TaskId::ORDER) > 0);
     details.AppendToString(&task);
   } else {
-    task += DetailsOf(WaveOf(waves_, range->begin)).task;
+    const Details& details = DetailsOf(WaveOf(waves_, range->begin));
+    task += details.task;
+    // Those that have its pieces will not pull them, so such a run would seem unsent for ever.
+    if (!table_.WasMade(range->begin)) task += details.pace;
   }
   RequireFitsHeap(task.size(), slots_->first_number(range->begin), sizing_.memory);
   attempts_->Start(PartitionOn(worker, *range), std::move(task));
@@ -299,6 +305,8 @@ void RunPlanner::Ended(const Attempt& attempt) {
 // pieces that they have. So a late run just moves. Each time it waits twice as long first, in case
 // it would be late anywhere.
 bool RunPlanner::ShouldMove(const PlannedRun& run) const {
+  // While there is other work, a short stall of a sender costs less than making its runs again.
+  if (run.done && has_waves_to_open_ && crew_->LateFor(run.worker) < kDeadAfter) return false;
   if (!crew_->IsLate(run.worker)) return false;
   const Duration waited = std::min(crew_->LateFor(run.worker), fleet_.host.Now() - run.placed);
   return waited >= kLateMargin * ((1 << table_.Moves(run.slots.begin)) - 1) &&

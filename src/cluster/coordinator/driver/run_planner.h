@@ -66,6 +66,7 @@ class RunPlanner {
   // What the partition tasks of one wave have in common.
   struct Details {
     std::string task;  // A serialized RunTask.
+    std::string pace;  // The same, for a run that is to wait for its sender's pace.
     double slot_load = 1;
   };
 
@@ -109,6 +110,7 @@ class RunPlanner {
 
   std::deque<WorkerId> to_dispatch_;  // Once for each run that a worker was given or has ended.
   bool gaps_to_fill_ = true;
+  bool has_waves_to_open_ = false;
 };
 
 }  // namespace eshuf

@@ -25,6 +25,9 @@ RunTable::Wave& RunTable::WaveWith(SlotRange range) { return waves_[WaveOf(layou
 void RunTable::Open(uint32_t wave) {
   CHECK(!std::exchange(waves_[wave].open, true));
   slots_open_ += waves_[wave].slots;
+  for (const SlotRange stripe : StripesOf(layout_, size_, wave)) {
+    for (Slot& slot : std::span(slots_).subspan(stripe.begin, stripe.size())) slot.was_made = false;
+  }
 }
 
 std::vector<PlannedRun> RunTable::Close(uint32_t wave) {
@@ -96,6 +99,7 @@ std::optional<WorkerId> RunTable::Redo(SlotRange range) {
 void RunTable::Finish(SlotRange range) {
   PlannedRun& run = runs_.at(range.begin);
   run.done = true;
+  for (Slot& slot : std::span(slots_).subspan(range.begin, range.size())) slot.was_made = true;
   Queue& queue = queues_.at(run.worker);
   queue.load_owed -= run.load;
   queue.load_made += run.load;

@@ -71,6 +71,10 @@ class RunTable {
   // How often a run with this slot has been dropped, up to a small number.
   [[nodiscard]] int Moves(uint32_t slot) const { return slots_[slot].moves; }
 
+  // Whether a run with this slot has been done since its wave opened. Many may have its pieces
+  // then.
+  [[nodiscard]] bool WasMade(uint32_t slot) const { return slots_[slot].was_made; }
+
   // Whether a run has ever begun or ended here. Runs are split but never joined, since a puller
   // cannot use a run that it has a part of.
   [[nodiscard]] bool IsBorder(uint32_t slot) const { return slots_[slot].is_border; }
@@ -93,6 +97,7 @@ class RunTable {
     uint8_t moves : 4;
     bool is_border : 1;
     bool is_placed : 1;
+    bool was_made : 1;
   };
 
   struct Queue {

@@ -200,6 +200,7 @@ Task<> MakeRun(TaskContext& task, const pb::RunTask& request) {
   task.state.runs.Add(slots, {.parts = std::move(parts),
                               .places = PlacesWanted(task.state.job, request),
                               .appearances = report.SerializeAsString(),
+                              .is_acknowledged = task.state.job.has_waves(),
                               .is_paced = being_made != nullptr});
 }
 

@@ -186,6 +186,7 @@ void Outbox::Add(SlotRange slots, NewRun run) {
                                .places_lacked = places,
                                .serial = runs_added_++,
                                .appearances = std::move(run.appearances),
+                               .is_acknowledged = run.is_acknowledged,
                                .is_paced = run.is_paced};
   added.bytes_made = added.BytesOn(/*disk=*/true) + added.BytesOn(/*disk=*/false);
   changed_.NotifyAll();
@@ -206,7 +207,7 @@ pb::PullReply::Run Outbox::StateOf(SlotRange slots, CellRange places) const {
 void Outbox::Acknowledge(SlotRange slots, CellRange places) {
   last_busy_ = worker_->host.Now();
   const auto found = runs_.find(slots);
-  if (found == runs_.end() || !found->second.is_paced) return;
+  if (found == runs_.end() || !found->second.is_acknowledged) return;
   Run& run = found->second;
   const bool was_unsent = run.is_unsent();
   Remove(run.lacked, places);

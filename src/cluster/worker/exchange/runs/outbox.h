@@ -28,8 +28,9 @@ class Outbox {
   struct NewRun {
     KeptRun parts;
     std::vector<CellRange> places;
-    std::string appearances;  // A serialized TaskStatus.
-    bool is_paced = false;    // Receivers are going to pull it, and to acknowledge their pieces.
+    std::string appearances;       // A serialized TaskStatus.
+    bool is_acknowledged = false;  // Its receivers acknowledge their pieces.
+    bool is_paced = false;         // It counts as unsent until half of its places are.
   };
 
   Outbox(WorkerContext& worker, RunRoom& room, uint32_t cells)
@@ -81,10 +82,11 @@ class Outbox {
     uint64_t bytes_made = 0;
     uint64_t serial = 0;  // Lower for an older one.
     std::string appearances;
+    bool is_acknowledged = false;
     bool is_paced = false;
 
     [[nodiscard]] bool is_unsent() const { return is_paced && 2 * places_lacked > places_made; }
-    [[nodiscard]] bool is_sent() const { return is_paced && !is_unsent() && parts; }
+    [[nodiscard]] bool is_sent() const { return is_acknowledged && !is_unsent() && parts; }
     [[nodiscard]] uint64_t BytesOn(bool disk) const;
   };
 
