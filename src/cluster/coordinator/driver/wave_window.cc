@@ -13,23 +13,21 @@ bool IsDue(uint32_t wave, std::span<const uint8_t> needed, std::span<const uint8
 
 }  // namespace
 
-WaveWindow::WaveWindow(uint32_t count) : line_(count), has_opened_(count) {
-  std::iota(line_.begin(), line_.end(), 0);
-}
+WaveWindow::WaveWindow(uint32_t count) : line_(count) { std::iota(line_.begin(), line_.end(), 0); }
 
 bool WaveWindow::IsOpen(uint32_t wave) const { return std::ranges::count(open_, wave) > 0; }
 
 bool WaveWindow::Adopt(uint32_t wave) {
   if (IsOpen(wave)) return false;
   open_.insert(std::ranges::upper_bound(open_, wave), wave);
-  std::fill_n(has_opened_.begin(), wave + 1, true);
+  first_new_ = open_.back() + 1;
   return true;
 }
 
 void WaveWindow::MoveToBack(uint32_t wave) {
   std::erase(line_, wave);
   line_.push_back(wave);
-  has_opened_[wave] = true;
+  first_new_ = std::max(first_new_, wave + 1);
 }
 
 std::vector<uint32_t> WaveWindow::Close(std::span<const uint8_t> needed,
@@ -48,7 +46,7 @@ std::vector<uint32_t> WaveWindow::Open(std::span<const uint8_t> needed, size_t m
   std::deque<uint32_t> repeats;
   for (const uint32_t wave : line_) {
     if (most == 0 || !IsDue(wave, needed, awaited) || IsOpen(wave)) continue;
-    (has_opened_[wave] ? repeats : fresh).push_back(wave);
+    (wave < first_new_ ? repeats : fresh).push_back(wave);
   }
   std::vector<uint32_t> opened;
   while (opened.size() < most && !(fresh.empty() && repeats.empty())) {

@@ -35,7 +35,7 @@ class WaveWindow {
   void MoveToBack(uint32_t wave);
 
   std::vector<uint32_t> line_;  // All waves. Those that have opened go to the back.
-  std::vector<bool> has_opened_;
+  uint32_t first_new_ = 0;
   std::vector<uint32_t> open_;
   double repeats_owed_ = 0;  // For the new waves that have opened.
 };

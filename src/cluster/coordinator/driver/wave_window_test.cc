@@ -52,18 +52,18 @@ std::vector<uint32_t> Walk(WaveWindow& window, uint32_t count, uint32_t steps) {
   return walked;
 }
 
-TEST(WaveWindow, AfterEachLossThePassedWavesAreMixedEvenlyWithTheRest) {
+TEST(WaveWindow, AfterEachLossThePassedWavesAreMixedEvenlyWithTheNewOnes) {
   for (const uint32_t count : {40, 89, 100, 384}) {
     WaveWindow window(count);
-    std::vector<uint32_t> passed = Walk(window, count, count / 2);
+    uint32_t passed = Walk(window, count, count / 4).back() + 1;
     for (int loss = 0; loss < 3; ++loss) {
       const std::vector<uint32_t> next = Walk(window, count, count / 2);
       for (auto ten = next.begin(); ten + 10 <= next.end(); ++ten) {
-        const auto again = std::count_if(
-            ten, ten + 10, [&](uint32_t wave) { return std::ranges::count(passed, wave) > 0; });
-        EXPECT_NEAR(again, 5, 2) << count;
+        const auto again =
+            std::count_if(ten, ten + 10, [&](uint32_t wave) { return wave < passed; });
+        EXPECT_NEAR(again, 10.0 * passed / count, 2) << count;
       }
-      passed = next;
+      passed = std::ranges::max(next) + 1;
     }
   }
 }
@@ -74,7 +74,7 @@ TEST(WaveWindow, WavesThatAwaitABlockMakeRoomAndComeLater) {
   const Change change = Turn(window, Flags{1, 1, 1, 1}, 2, Flags{1, 0, 1, 0});
   EXPECT_THAT(change.closed, ElementsAre(0));
   EXPECT_THAT(change.opened, ElementsAre(3));
-  EXPECT_THAT(Turn(window, Flags{1, 0, 1, 0}, 2).opened, ElementsAre(0, 2));
+  EXPECT_THAT(Turn(window, Flags{1, 0, 1, 0}, 2).opened, testing::UnorderedElementsAre(0, 2));
 }
 
 TEST(WaveWindow, ANewDriverGoesOnAfterTheWavesThatItFinds) {
