@@ -18,6 +18,9 @@ constexpr size_t kStartsInARound = 1000;
 // has one more, so that the driver's news may be late.
 constexpr uint32_t kStripesInHand = 2;
 
+// Stripes may be cut into several runs, and those of repeated waves are quickly made.
+constexpr uint32_t kTasksQueuedMax = 8;
+
 // A run of very few places still costs its sender about this share of a whole one.
 constexpr double kScanLoad = 0.125;
 
@@ -257,7 +260,7 @@ const RunPlanner::Details& RunPlanner::DetailsOf(uint32_t wave) {
 // One more than fit, so that the next is ready when memory is. In waves a worker has its whole
 // queue, and so need not wait for the driver.
 bool RunPlanner::StartTask(WorkerId worker) {
-  const uint32_t more = waves_.count() > 0 ? kStripesInHand : 0;
+  const uint32_t more = waves_.count() > 0 ? kTasksQueuedMax : 0;
   if ((*crew_)[worker].tasks[pb::TaskId::PARTITION] > sizing_.partition_tasks_at_once + more)
     return false;
   const std::optional<SlotRange> range = table_.TakeNext(worker);

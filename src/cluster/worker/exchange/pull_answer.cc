@@ -72,10 +72,10 @@ Task<> AnswerPull(WorkerContext& worker, JobState& state, const pb::Pull& reques
     reply = PrepareReply(state, request);
   }
   reply.set_held_ms((host.Now() - asked) / 1ms);
-  if (in_waves ? is_held() && !is_making(SlotsOf(request.runs(0)))
-               : !are_all(pb::PullReply::READY)) {
+  if (!in_waves && !are_all(pb::PullReply::READY)) {
     throw Error(ErrorKind::kNotFound, "the run is not here");
   }
+  reply.set_missing(is_held() && !is_making(SlotsOf(request.runs(0))));
   const std::vector<SlotRange> ready = RunsReady(request, reply);
   if (ready.empty()) co_return co_await channel.Send(reply);
 

@@ -15,8 +15,8 @@ pb::PullReply PrepareReply(const JobState& state, const pb::Pull& request);
 // The runs that such a reply is followed by.
 std::vector<SlotRange> RunsReady(const pb::Pull& request, const pb::PullReply& reply);
 
-// `is_making` says whether a run has a task. Throws kNotFound for a run that neither exists nor is
-// coming, and kCorrupt for a damaged one, which it drops.
+// `is_making` says whether a run has a task. Throws kCorrupt for a damaged run, which it drops. In
+// a job of one wave it throws kNotFound for a run that does not exist.
 Task<> AnswerPull(WorkerContext& worker, JobState& state, const pb::Pull& request,
                   std::function<bool(SlotRange)> is_making, Channel& channel);
 

@@ -20,8 +20,10 @@ class RunningTask {
   ~RunningTask();
 
   [[nodiscard]] bool over() const { return context_.status.done() || failure_; }
+  // In waves some source is always late, and the task goes on with the others.
   [[nodiscard]] bool stuck() const {
-    return !context_.status.stuck_on().empty() || !context_.status.runs_missing().empty();
+    return !context_.state.job.has_waves() &&
+           (!context_.status.stuck_on().empty() || !context_.status.runs_missing().empty());
   }
   [[nodiscard]] bool lacks_lists() const { return pulls_ && !context_.state.sources.has_all(); }
   [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }

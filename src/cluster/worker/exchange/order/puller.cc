@@ -540,6 +540,10 @@ Task<> Puller::Receive(Pull& pull) {
   pb::PullReply reply;
   co_await call->Receive(reply);
   NoteAnswer(pull);
+  if (reply.missing()) {
+    call.Finish();
+    throw Error(ErrorKind::kNotFound, "the run is not there");
+  }
   CHECK(reply.runs_size() == request.runs_size());
   NoteReply(pull, reply);
   if (pull.runs.empty()) co_return call.Finish();
