@@ -6,3 +6,6 @@ target_link_libraries(eshuf-bench-data PRIVATE fmt::fmt OpenSSL::Crypto Threads:
 
 add_executable(eshuf-bench-link epoch/link.cc)
 target_link_libraries(eshuf-bench-link PRIVATE eshuf_net)
+
+add_executable(eshuf-bench-picking epoch/picking.cc)
+target_link_libraries(eshuf-bench-picking PRIVATE eshuf_worker)

@@ -42,7 +42,18 @@ Intake::Intake(TaskContext& task, SegmentDrafts& drafts, std::span<char> memory)
       in_parts_(task.state.job.has_waves() || bytes_expected() > room_.size()),
       part_bytes_max_(room_.size() / 4 * 3),
       gaps_{room_},
-      stores_(task.worker.host) {}
+      stores_(task.worker.host),
+      following_(task.worker.host) {
+  following_.Spawn(FollowNarrowing());
+}
+
+// The disk of segments that have been given up is freed even while no piece comes.
+Task<> Intake::FollowNarrowing() {
+  while (true) {
+    co_await task_->state.news.Wait();
+    if (drafts_->has_given_up()) BeginToStore();
+  }
+}
 
 // The last parts shrink, since the link has nothing to do while the very last is written.
 uint64_t Intake::PartBytes() const {
@@ -83,7 +94,7 @@ bool Intake::Admits(uint64_t bytes, size_t others) {
   size_t places = 0;
   for (const std::span<char> gap : gaps_) places += gap.size() / bytes;
   if (places > others) return true;
-  held_up_ |= storing() && others == 0;
+  held_up_ |= storing_ && others == 0;
   if (bytes_arrived_ >= room_.size() / 2 || (others == 0 && arriving_.empty())) BeginToStore();
   return false;
 }
@@ -119,7 +130,8 @@ Task<> Intake::Receive(Channel& channel, uint64_t bytes) {
 }
 
 void Intake::BeginToStore() {
-  if (storing() || failed() || arrived_.empty()) return;
+  if (storing_ || failed() || (arrived_.empty() && !drafts_->has_given_up())) return;
+  storing_ = true;
   in_store_ = std::exchange(arrived_, {});
   bytes_arrived_ = 0;
   share_stored_ = share_arrived_;
@@ -128,15 +140,18 @@ void Intake::BeginToStore() {
 }
 
 void Intake::Report(pb::TaskStatus& status) const {
-  status.set_seconds_storing(storing() ? Seconds(task_->worker.host.Now() - store_begun_) : 0);
+  status.set_seconds_storing(storing_ ? Seconds(task_->worker.host.Now() - store_begun_) : 0);
   status.set_held_up(held_up_);
 }
 
 Task<> Intake::Store() {
   Pieces part{.in_memory = in_store_};
-  const Result<> stored = co_await Try(drafts_->Store(std::move(part), false, scratch_, lanes_));
+  const Result<> stored =
+      co_await Try(in_store_.empty() ? drafts_->DropGivenUp()
+                                     : drafts_->Store(std::move(part), false, scratch_, lanes_));
   if (!stored.ok()) failure_ = stored.error();
   in_store_.clear();
+  storing_ = false;
   // Pulls should have room for as long as a part takes to store. Through the page cache that takes
   // more processor time, but the disk goes on while the next part is sorted.
   if (std::exchange(held_up_, false)) {
@@ -149,6 +164,7 @@ Task<> Intake::Store() {
 }
 
 Task<> Intake::Close() {
+  following_.Cancel();
   co_await stores_.Join();
   co_await spill_.Close();
   if (failure_) throw Error(*failure_);

@@ -58,10 +58,10 @@ class Intake {
   Task<> Empty();
 
  private:
-  [[nodiscard]] bool storing() const { return !in_store_.empty(); }
   [[nodiscard]] uint64_t PartBytes() const;
   void FindGaps();
   std::optional<std::span<char>> CutRoom(uint64_t bytes);
+  Task<> FollowNarrowing();
   void BeginToStore();
   Task<> Store();
   Task<> StoreAll(bool last);
@@ -75,6 +75,7 @@ class Intake {
   Spill spill_;
   bool in_parts_;
   uint64_t part_bytes_max_;
+  bool storing_ = false;
   Instant store_begun_;
   bool held_up_ = false;  // Pulls have had to wait for the part that is being stored.
 
@@ -91,6 +92,7 @@ class Intake {
   double share_stored_ = 0;
   std::optional<Error> failure_;
   TaskGroup stores_;
+  TaskGroup following_;
 };
 
 }  // namespace eshuf

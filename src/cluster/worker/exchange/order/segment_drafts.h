@@ -29,6 +29,9 @@ class SegmentDrafts {
 
   [[nodiscard]] size_t size() const { return drafts_.size(); }
 
+  [[nodiscard]] bool has_given_up() const { return range_ != task_->places; }
+  Task<> DropGivenUp();
+
   // The memory of a thread that writes.
   struct Lane {
     std::span<char> chunk;  // For SortedRange::Gather. One lane needs none.
@@ -60,7 +63,6 @@ class SegmentDrafts {
   Task<> InLanes(size_t lanes, size_t count, Work work);
   Task<> RunLane(const Work& work, size_t& next, size_t count, size_t lane);
   Task<> ForEachDraft(size_t lanes, std::function<void(Draft&, size_t)> work);
-  Task<> DropGivenUp();
   void Write(Draft& draft, SortedRange& sorted, Lane lane) const;
 
   WorkerContext* worker_;
