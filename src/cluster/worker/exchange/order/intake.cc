@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "cluster/protocol/timing.h"
+
 namespace eshuf {
 namespace {
 
@@ -11,6 +13,9 @@ namespace {
 constexpr uint64_t kBytesForEachCore = 64 * kChunkBytes;
 constexpr uint64_t kStageBytes = kMiB + kSectorBytes;
 constexpr size_t kDirectLanesMin = 3;  // Some gather while others wait for the disk.
+
+// The piece's sender holds a frame meanwhile, and must not give up.
+constexpr Duration kRoomWait = kFrameHoldPatience / 5;
 
 // A smaller worker has too little room for the pieces that come while it waits for the disk.
 constexpr uint64_t kDirectWorkerBytesMin = 512 * kMiB;
@@ -87,7 +92,7 @@ std::optional<std::span<char>> Intake::CutRoom(uint64_t bytes) {
 }
 
 bool Intake::Admits(uint64_t bytes, size_t others) {
-  bytes = std::max(bytes, std::min(large_piece_bytes_, room_.size() / 4));
+  bytes = std::max(bytes, std::min(piece_bytes_lately_, room_.size() / 4));
   bytes += (bytes / 8) + 1;
   if (!in_parts_ || bytes > room_.size()) return true;
   if (gaps_outdated_) FindGaps();
@@ -101,7 +106,6 @@ bool Intake::Admits(uint64_t bytes, size_t others) {
 
 Task<bool> Intake::Take(uint64_t bytes, std::function<Task<>(std::span<char>)> fill) {
   if (bytes == 0) co_return true;
-  large_piece_bytes_ = std::max(bytes, large_piece_bytes_ - (large_piece_bytes_ / 64));
   const std::optional<std::span<char>> room = CutRoom(bytes);
   if (!room) co_return false;
   {
@@ -115,6 +119,7 @@ Task<bool> Intake::Take(uint64_t bytes, std::function<Task<>(std::span<char>)> f
     whole = true;
   }
   arrived_.push_back(View(*room));
+  piece_bytes_lately_ = ((piece_bytes_lately_ * 31) + bytes) / 32;
   share_arrived_ += static_cast<double>(bytes) / static_cast<double>(bytes_expected() + 1);
   bytes_arrived_ += bytes;
   if (in_parts_ && bytes_arrived_ >= PartBytes()) BeginToStore();
@@ -125,6 +130,15 @@ Task<> Intake::Receive(Channel& channel, uint64_t bytes) {
   const auto receive = [&](std::span<char> room) { return channel.ReceiveData(room); };
   if (co_await Take(bytes, receive)) co_return;
   in_parts_ = true;
+  Host& host = task_->worker.host;
+  // A large piece waits a moment for room, which is cheaper than a detour over the disk.
+  const Instant last = host.Now() + kRoomWait;
+  while (bytes <= room_.size() / 4 * 3 && host.Now() < last) {
+    BeginToStore();
+    if (!storing_ && arriving_.empty()) break;
+    co_await WaitAtMost(host, task_->state.news, kReviewInterval);
+    if (co_await Take(bytes, receive)) co_return;
+  }
   if (bytes_arrived_ >= room_.size() / 2) BeginToStore();
   co_await spill_.Receive(channel, bytes);
 }

@@ -2,8 +2,8 @@
 //
 // In a job of one wave they make one part, if all are expected to fit. Otherwise a part is stored
 // whenever enough has come, while more pieces arrive in the rest of the memory, so that the link
-// and the disk work at once. A piece that finds no room is spilled to disk until the end. Any
-// memory will thus do, and no sender waits for it.
+// and the disk work at once. A piece that finds no room within a moment is spilled to disk until
+// the end. Any memory will thus do.
 #pragma once
 
 #include <cstdint>
@@ -86,7 +86,7 @@ class Intake {
   std::vector<std::string_view> in_store_;
   bool gaps_outdated_ = false;  // A piece has failed to arrive.
 
-  uint64_t large_piece_bytes_ = 0;  // Among the last few dozen. Slots differ in size.
+  uint64_t piece_bytes_lately_ = 0;  // The mean of the last few dozen. Slots differ in size.
   uint64_t bytes_arrived_ = 0;
   double share_arrived_ = 0;  // So far, of the bytes that are expected. So is the next.
   double share_stored_ = 0;
