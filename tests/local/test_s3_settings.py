@@ -10,6 +10,7 @@ import sys
 import threading
 
 import pytest
+from role_services import role_services
 from s3_server import Proxy, is_setting
 
 from harness import ROOT, Eshuf
@@ -38,6 +39,7 @@ class _Noting(http.server.BaseHTTPRequestHandler):
                 "at": self.server.name,
                 "target": self.path,
                 "key and region": scope[0:3:2],
+                "token": self.headers["x-amz-security-token"],
                 "password": self.headers["proxy-authorization"],
             }
         )
@@ -51,7 +53,7 @@ class _Noting(http.server.BaseHTTPRequestHandler):
                     while data := (near := select.select(list(other), [], [])[0][0]).recv(65536):
                         other[near].sendall(data)
 
-    do_GET = do_HEAD = do_CONNECT = note  # noqa: N815
+    do_GET = do_POST = do_HEAD = do_CONNECT = note  # noqa: N815
 
 
 @pytest.fixture
@@ -124,13 +126,17 @@ CASES = {
 }
 
 
-def first_requests(servers, folder, config, variables):
-    """The program's, and the Python package's."""
+def program_with(servers, folder, config, variables):
     names = {name: f"127.0.0.1:{server.server_port}" for name, server in servers.items()}
     names["a_port"] = servers["a"].server_port
     (folder / "config").write_text(config.format(**names))
     variables = {name: value.format(**names) for name, value in variables.items()}
-    eshuf = Eshuf(**{"AWS_CONFIG_FILE": folder / "config"} | variables, PYTHONPATH=ROOT / "python")
+    return Eshuf(**{"AWS_CONFIG_FILE": folder / "config"} | variables, PYTHONPATH=ROOT / "python")
+
+
+def first_requests(servers, folder, config, variables):
+    """The program's, and the Python package's."""
+    eshuf = program_with(servers, folder, config, variables)
     seen = servers["a"].seen
     eshuf.fail("verify", "s3://data/out")
     count = len(seen)
@@ -147,20 +153,146 @@ def test_the_program_and_botocore_agree(servers, tmp_path, case):
     assert ours["at"] == server
 
 
+@pytest.fixture
+def issuers(servers, tmp_path, monkeypatch):
+    """Each identity's key is its name. Every address that could be asked for keys is this mock."""
+    (tmp_path / "token").write_text("a+b/c=")
+    with role_services(lambda name: (name, "secret", f"token-of-{name}")) as mock:
+        monkeypatch.setenv("AWS_ENDPOINT_URL_STS", mock.url)
+        monkeypatch.setenv("AWS_EC2_METADATA_SERVICE_ENDPOINT", mock.url)
+        monkeypatch.setenv("AWS_DEFAULT_REGION", "eu-west-1")
+        monkeypatch.chdir(tmp_path)
+        servers["mock"] = mock
+        yield mock
+
+
+def role(name, setting):
+    return f"role_arn = arn:aws:iam::123456789012:role/{name}\nrole_session_name = me\n{setting}\n"
+
+
+def root(name, roots):
+    return f"[profile {name}]\nendpoint_url = http://{{a}}\neshuf_roots = {roots}\n"
+
+
+BY_TOKEN = "web_identity_token_file = token"
+WEB = {
+    "AWS_ROLE_ARN": "arn:aws:iam::123456789012:role/pod",
+    "AWS_WEB_IDENTITY_TOKEN_FILE": "token",
+    "AWS_ROLE_SESSION_NAME": "me",
+}
+AGENT = {"AWS_CONTAINER_CREDENTIALS_FULL_URI": "http://{mock}/v1/credentials?id=1"}
+AGENT_TOKEN = AGENT | {"AWS_CONTAINER_AUTHORIZATION_TOKEN": "set"}
+INSTANCE = {"AWS_EC2_METADATA_DISABLED": "false"}
+VARIABLES = {"AWS_ACCESS_KEY_ID": "set", "AWS_SECRET_ACCESS_KEY": "x"}
+
+# The config file, the variables, and whose key should sign.
+IDENTITIES = {
+    "a web identity before keys": (A + KEYS, WEB | AGENT, "pod"),
+    "a profile's web identity": (A + role("own", BY_TOKEN), {}, "own"),
+    "a container": (A, AGENT_TOKEN | INSTANCE, "container"),
+    "a container's token file": (
+        A,
+        AGENT_TOKEN | {"AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE": "token"},
+        "container",
+    ),
+    "keys before a container": (A + KEYS, AGENT, "file"),
+    "an instance": (A, INSTANCE, "instance"),
+    "a role by keys": (
+        A + KEYS + role("r", "source_profile = default\nexternal_id = ab\nduration_seconds = 900"),
+        {},
+        "r",
+    ),
+    "a role by a role": (
+        A + role("last", "source_profile = b") + "[profile b]\n" + role("first", BY_TOKEN),
+        {},
+        "last",
+    ),
+    "a role by a container": (A + role("r", "credential_source = EcsContainer"), AGENT, "r"),
+    "a role by an instance": (
+        A + role("r", "credential_source = Ec2InstanceMetadata"),
+        INSTANCE,
+        "r",
+    ),
+    "the longest root": (
+        A
+        + root("all", "s3://data")
+        + KEYS
+        + root("t", "s3://x s3://data/out/")
+        + role("t", BY_TOKEN),
+        VARIABLES | WEB,
+        "t",
+    ),
+    "a root that only begins alike": (A + root("t", "s3://data/o") + KEYS, VARIABLES, "set"),
+    "a root without keys": (A + root("t", "s3://data"), WEB | AGENT | INSTANCE, None),
+}
+
+
+@pytest.mark.parametrize("case", IDENTITIES)
+def test_the_program_and_botocore_ask_alike_for_the_same_identity(servers, issuers, tmp_path, case):
+    config, variables, key = IDENTITIES[case]
+    ours, theirs = first_requests(servers, tmp_path, config, variables)
+    assert ours == theirs
+    assert ours["key and region"] == ([key, "eu-west-1"] if key else [""])
+    assert ours["token"] == (None if key in (None, "file", "set") else f"token-of-{key}")
+    # The Python package tries twice.
+    once = issuers.asked[: len(issuers.asked) // 3]
+    assert issuers.asked == 3 * once
+
+
 @pytest.mark.parametrize(
-    ("setting", "variables"),
+    ("setting", "variables", "cause"),
     [
-        (ROLE, {}),
-        ("sso_role_name = reader\n", {}),
-        ("", {"AWS_ROLE_ARN": "role/reader", "AWS_WEB_IDENTITY_TOKEN_FILE": "token"}),
+        (ROLE + "mfa_serial = 1\n", {}, "reader, and eshuf assumes no role by SSO or MFA"),
+        ("sso_role_name = reader\n", {}, "reader, and eshuf assumes no role by SSO or MFA"),
+        ("", WEB | {"AWS_WEB_IDENTITY_TOKEN_FILE": "gone"}, "cannot read a token from gone"),
+        ("", {"AWS_WEB_IDENTITY_TOKEN_FILE": "token"}, "needs AWS_ROLE_ARN"),
+        (role("r", ""), {}, "needs keys from a source_profile"),
+        (
+            role("r", "source_profile = b\n[profile b]") + role("s", "source_profile = b"),
+            {},
+            "itself",
+        ),
+        (role("r", "credential_source = Ec2InstanceMetadata"), {}, "DISABLED forbids"),
+        (root("t", "s3://data") + root("u", "s3://data/"), {}, "t and u both have s3://data/"),
+        (root("t", "s3://other, s3://data"), {}, "with spaces between them"),
     ],
 )
-def test_a_role_is_refused_and_not_replaced_by_other_keys(servers, tmp_path, setting, variables):
-    config = A.format(a=f"127.0.0.1:{servers['a'].server_port}") + KEYS + setting
-    (tmp_path / "config").write_text(config)
-    eshuf = Eshuf(AWS_CONFIG_FILE=tmp_path / "config", **variables)
-    assert "reader, and eshuf assumes no role" in eshuf.fail("verify", "s3://data/out")
-    assert not servers["a"].seen
+def test_an_identity_that_cannot_be_had_is_not_replaced_by_other_keys(
+    servers, issuers, tmp_path, setting, variables, cause
+):
+    eshuf = program_with(servers, tmp_path, A + KEYS + setting, variables)
+    assert cause in eshuf.fail("verify", "s3://data/out")
+    assert servers["a"].seen == issuers.asked == []
+
+
+def test_an_instance_is_asked_only_if_a_setting_says_so(servers, issuers, tmp_path, monkeypatch):
+    monkeypatch.delenv("AWS_EC2_METADATA_DISABLED")
+    assert "no AWS credentials" in program_with(servers, tmp_path, A, {}).fail(
+        "verify", "s3://data/o"
+    )
+    assert issuers.asked == []
+    config = A + "credential_source = Ec2InstanceMetadata\n"
+    program_with(servers, tmp_path, config, {}).fail("verify", "s3://data/o")
+    assert servers["a"].seen[-1]["key and region"][0] == "instance"
+
+
+def test_only_sts_is_asked_through_a_proxy(servers, issuers, tmp_path):
+    config = A + role("r", "credential_source = EcsContainer")
+    error = program_with(servers, tmp_path, config, AGENT | PROXY).fail("verify", "s3://data/out")
+    assert f"no keys from STS at {issuers.url} for the role arn:" in error
+    assert {method for method, *_ in issuers.asked} == {"GET"}
+    assert {request["target"] for request in servers["proxy"].seen} == {f"{issuers.url}/"}
+
+
+def test_sts_is_asked_again_only_if_that_may_help(servers, issuers, tmp_path):
+    eshuf = program_with(servers, tmp_path, A, WEB)
+    issuers.failures = [(400, "IDPCommunicationError"), (400, "Throttling"), (500, "")]
+    eshuf.fail("verify", "s3://data/out")
+    assert servers["a"].seen[0]["key and region"][0] == "pod"
+    issuers.failures = [(400, "InvalidIdentityToken")] * 9
+    error = eshuf.fail("verify", "s3://data/out")
+    assert "role/pod: InvalidIdentityToken: why" in error
+    assert "a+b/c=" not in error
 
 
 def test_a_credential_process_has_the_users_environment_also_for_parquet(servers, tmp_path):

@@ -125,18 +125,27 @@ class S3Store:
         from botocore.exceptions import ClientError
 
         try:
-            client = _s3_client(os.getpid(), self.clock_lag_minutes)
+            client = _s3_client(os.getpid(), self._profile, self.clock_lag_minutes)
             return bytes(client.get_object(**request)["Body"].read())
         except RuntimeError as error:
             if "credentials are still expired" not in str(error):
                 raise
             # botocore has judged them by our clock. Any answer has the store's, for the second try.
             try:
-                answer = _s3_client(os.getpid(), 0, signs=False).head_object(**request)
+                answer = _s3_client(os.getpid(), self._profile, 0, signs=False).head_object(
+                    **request
+                )
             except ClientError as refusal:
                 answer = refusal.response
             self._take_time_from(answer)
             raise RefusedError(f"{place}: {error}") from error
+
+    @functools.cached_property
+    def _profile(self) -> str | None:
+        import botocore.session
+
+        profiles = botocore.session.Session().full_config["profiles"]
+        return _profile_of_root(profiles, f"s3://{self.bucket}/{self.prefix}")
 
     def _take_time_from(self, answer: dict[str, Any]) -> None:
         if told := email.utils.parsedate_tz(answer["ResponseMetadata"]["HTTPHeaders"].get("date")):
@@ -173,13 +182,38 @@ def _expire_later(credentials: Any, minutes: int) -> None:  # noqa: ANN401
         vars(credentials)["_time_fetcher"] = lambda: datetime.datetime.now(utc) + lag
 
 
+def _profile_of_root(profiles: dict[str, dict[str, str]], folder: str) -> str | None:
+    """The profile whose `eshuf_roots` has the folder's longest root, as the program chooses it."""
+    named: dict[str, set[str]] = {}
+    for name, profile in profiles.items():
+        for root in profile.get("eshuf_roots", "").split():
+            if not root.startswith("s3://") or root.endswith(","):
+                raise RefusedError(f"eshuf_roots takes s3:// URLs with spaces between them: {root}")
+            if folder.startswith(root := root.removesuffix("/") + "/"):
+                named.setdefault(root, set()).add(name)
+    if not named:
+        return None
+    first, *others = sorted(named[longest := max(named)])
+    if others:
+        raise RefusedError(
+            f"the AWS profiles {first} and {others[-1]} both have {longest} in eshuf_roots"
+        )
+    return first
+
+
 @functools.cache
-def _s3_client(_process: int, clock_lag_minutes: int, *, signs: bool = True) -> Any:  # noqa: ANN401
+def _s3_client(
+    _process: int, profile: str | None, clock_lag_minutes: int, *, signs: bool = True
+) -> Any:  # noqa: ANN401
     """One for each process, since a fork must not share its parent's connections."""
     import botocore.config
     import botocore.session
 
-    session = botocore.session.Session()
+    session = botocore.session.Session(profile=profile)
+    # A root's profile has no identity but the one that it names.
+    for source, provider in ("ecscontainer", "container-role"), ("ec2instancemetadata", "iam-role"):
+        if profile and session.get_scoped_config().get("credential_source", "").lower() != source:
+            session.get_component("credential_provider").remove(provider)
     config = botocore.config.Config(max_pool_connections=32, retries={"total_max_attempts": 1})
     credentials = session.get_credentials() if signs else None
     if credentials is None:

@@ -4,28 +4,24 @@
 #include <atomic>
 #include <condition_variable>
 #include <exception>
-#include <fstream>
 #include <iostream>
-#include <iterator>
 #include <mutex>
 #include <vector>
 
-#include "records/s3/credential_process.h"
 #include "records/s3/key_cache.h"
 #include "records/s3/read_monitor.h"
 #include "records/s3/signature.h"
 #include "records/s3/signing_clock.h"
+#include "records/s3/temporary_keys.h"
 #include "records/s3/trouble.h"
 #include "records/s3/xml.h"
 #include "runtime/base/crypto.h"
 #include "runtime/io/backoff.h"
-#include "runtime/net/tls.h"
 #include "runtime/net/url.h"
 
 namespace eshuf {
 namespace {
 
-constexpr Duration kPatience = 30s;
 constexpr Duration kPatienceAtTheEnd = 5s;
 constexpr Duration kPauseFirst = 50ms;
 constexpr Duration kPauseMax = 10s;
@@ -50,13 +46,17 @@ class Throttled : public Error {
   explicit Throttled(const Error& error) : Error(error) {}
 };
 
+struct ProfileKeys {
+  KeyCache cache{IssueKeys};
+  KeyRotation rotation;
+};
+
 struct Shared {
   std::mutex mutex;
   std::vector<std::unique_ptr<S3Connection>> idle;
   std::atomic<bool> ever_answered = false;
   std::atomic<bool> told_of_throttling = false;
-  KeyCache keys{RunCredentialProcess};
-  KeyRotation rotation;
+  std::map<std::optional<std::string>, ProfileKeys> keys;  // By S3Settings::profile_of_root.
   std::atomic<int64_t> clock_lag_seconds = 0;
 
   std::condition_variable writes_changed;
@@ -69,6 +69,18 @@ struct Shared {
 Shared& TheShared() {
   static auto* const shared = new Shared;
   return *shared;
+}
+
+ProfileKeys& KeysOf(const S3Settings& settings) {
+  const std::scoped_lock lock(TheShared().mutex);
+  return TheShared().keys[settings.profile_of_root];
+}
+
+// A listing belongs to the root of its prefix.
+S3Settings SettingsFor(const S3Request& request) {
+  const auto prefix = request.query.find("prefix");
+  return ReadS3Settings(request.location.Url() +
+                        (prefix == request.query.end() ? "" : prefix->second));
 }
 
 // The refusal of a HEAD has no body, and so no code.
@@ -141,13 +153,12 @@ std::string RegionIn(const HttpResponse& response) {
 [[noreturn]] void ThrowRefusal(const S3Request& request, const HttpResponse& refusal,
                                const S3Settings& settings, const S3Credentials& credentials,
                                int64_t now) {
-  KeyCache& keys = TheShared().keys;
+  auto& [keys, rotation] = KeysOf(settings);
   const bool keys_in_doubt =
       refusal.status == 400 || refusal.status == 401 || refusal.status == 403;
   const Error passing(ErrorKind::kUnavailable, "{}", FailureOf(refusal, "").what());
   if (TroubleIn(refusal) == S3Trouble::kThrottled) throw Throttled(passing);
-  if (keys_in_doubt && settings.credential_process.empty() &&
-      TheShared().rotation.MayBeUnderWay(credentials, now)) {
+  if (keys_in_doubt && settings.keys.issuers.empty() && rotation.MayBeUnderWay(credentials, now)) {
     throw Error(passing);
   }
   if (request.method == "POST" && request.query.contains("uploadId") &&
@@ -156,13 +167,13 @@ std::string RegionIn(const HttpResponse& response) {
   }
   if (MayMeanExpiredKeys(refusal)) {
     keys.NoteRefused(credentials);
-    if (keys.KeysFor(ReadS3Settings(), now) != credentials) {
+    if (keys.KeysFor(SettingsFor(request), now) != credentials) {
       throw Error(passing);
     }
   }
   throw FailureOf(refusal, settings.signs() ? ""
-                                            : " (no AWS credentials are set; a role or SSO needs "
-                                              "a credential_process)");
+                                            : " (no AWS credentials are set; an instance's role "
+                                              "needs AWS_EC2_METADATA_DISABLED=false)");
 }
 
 // Throws once that has lasted too long.
@@ -192,14 +203,6 @@ Task<> KeepTellingMonitor(Host& host, const bool& any_failed) {
   }
 }
 
-std::string ReadAuthorities(const std::string& path) {
-  if (path.empty()) return "";
-  std::ifstream file(path);
-  std::string pem(std::istreambuf_iterator<char>(file), {});
-  if (pem.empty()) throw Error(ErrorKind::kInvalid, "AWS_CA_BUNDLE: cannot read {}", path);
-  return pem;
-}
-
 }  // namespace
 
 void S3Connection::GiveBack::operator()(S3Connection* connection) const {
@@ -225,7 +228,7 @@ bool S3Connection::EndWrites() {
   }) && !shared.write_in_doubt;
 }
 
-S3Connection::S3Connection() : host_(RealHost::Make({.cores = 1})), plain_(*host_) {}
+S3Connection::S3Connection() : host_(RealHost::Make({.cores = 1})), transport_(*host_) {}
 
 Task<HttpResponse> S3Connection::Send(S3Request request) {
   HttpResponse response;
@@ -270,23 +273,24 @@ Task<HttpDownload> S3Connection::Open(const S3Request& request) {
   SigningClock clock(*host_, shared.clock_lag_seconds);
   for (int redirects = 0;;) {
     // Read afresh, so that a long-running worker follows a credentials file that is rotated.
-    const S3Settings settings = ReadS3Settings();
+    const S3Settings settings = SettingsFor(request);
+    ProfileKeys& keys = KeysOf(settings);
     const auto moved = regions_.find(request.location.bucket);
     const std::string region = moved == regions_.end() ? settings.region : moved->second;
     const int64_t now = clock.Now();
-    if (shared.keys.HaveExpired(settings, now)) {  // Or our clock is ahead. Any answer has a Date.
+    if (keys.cache.HaveExpired(settings, now)) {  // Or our clock is ahead. Any answer has a Date.
       const S3Request probe{.method = "HEAD", .location = request.location};
       const HttpDownload answer = co_await Ask(probe, settings, region, nullptr, now);
       if (clock.CorrectBy(answer.head(), now)) continue;
     }
-    const S3Credentials credentials = shared.keys.KeysFor(settings, now);
+    const S3Credentials credentials = keys.cache.KeysFor(settings, now);
     answered_ = false;
     HttpDownload download =
         co_await Ask(request, settings, region, settings.signs() ? &credentials : nullptr, now);
     shared.ever_answered = answered_ = true;
     const int status = download.head().status;
     if (status < 300 || status == 404) {
-      shared.rotation.NoteAccepted(credentials);
+      keys.rotation.NoteAccepted(credentials);
       clock.NoteAccepted();
     }
     if (status < 300) co_return download;
@@ -322,20 +326,7 @@ Task<HttpDownload> S3Connection::Ask(const S3Request& request, const S3Settings&
   }
   // Google's servers change this header before they check the signature.
   if (request.accepts_gzip) http.headers["accept-encoding"] = "gzip";
-  return Deliver(target, std::move(http), request.upload, settings);
-}
-
-Task<HttpDownload> S3Connection::Deliver(Url target, HttpRequest request, const HttpUpload& upload,
-                                         const S3Settings& settings) {
-  std::optional<Proxy> proxy = ProxyFor(target, settings.proxies);
-  if (proxy && !target.secure) {  // The proxy is asked for the whole URL, and needs no tunnel.
-    request.path.insert(0, target.origin);
-    request.headers.merge(proxy->headers);
-    target = proxy->url;
-    proxy.reset();
-  }
-  HttpClient& client = target.secure ? SecureClient(proxy, settings.ca_file) : plain_;
-  return client.Open(target.origin, std::move(request), kPatience, upload);
+  return transport_.Open(target, std::move(http), request.upload, settings, kS3Patience);
 }
 
 Task<> S3Connection::Persist(const S3Location& location, std::function<Task<>()> attempt) {
@@ -356,7 +347,7 @@ Task<> S3Connection::Repeat(const S3Location& location, std::function<Task<>()> 
       co_return co_await attempt();
     } catch (const Error& error) {
       any_failed = true;
-      const std::optional<uint32_t> set = ReadS3Settings().attempts_max;
+      const std::optional<uint32_t> set = ReadS3Settings(location.Url()).attempts_max;
       const bool waits =
           dynamic_cast<const Throttled*>(&error) != nullptr && !set && !TheShared().writes_ended;
       if (waits) EndureThrottling(location, error, host_->Now() - begun);
@@ -373,25 +364,6 @@ Task<> S3Connection::Repeat(const S3Location& location, std::function<Task<>()> 
     const Duration pause = pauses.Next();
     co_await host_->Sleep(pause / 2 + Duration(host_->Random() % (pause / 2).count()));
   }
-}
-
-HttpClient& S3Connection::SecureClient(const std::optional<Proxy>& proxy,
-                                       const std::string& ca_file) {
-  SecureRoute& route = secure_[proxy ? proxy->url.origin : ""];
-  if (route.client) return *route.client;
-  const TlsClientOptions options{.ca_pem = ReadAuthorities(ca_file)};
-  Network* carrier = &host_->network();
-  if (proxy && proxy->url.secure) {
-    route.to_proxy = MakeTlsNetwork(*carrier, options);
-    carrier = route.to_proxy.get();
-  }
-  if (proxy) {
-    route.tunnel = MakeTunnelNetwork(*host_, *carrier, *proxy);
-    carrier = route.tunnel.get();
-  }
-  route.tls = MakeTlsNetwork(*carrier, options);
-  route.client = std::make_unique<HttpClient>(*host_, route.tls.get());
-  return *route.client;
 }
 
 }  // namespace eshuf

@@ -9,8 +9,8 @@
 #include <utility>
 
 #include "records/s3/location.h"
-#include "records/s3/proxy.h"
 #include "records/s3/settings.h"
+#include "records/s3/transport.h"
 #include "runtime/base/task.h"
 #include "runtime/io/real_host.h"
 #include "runtime/net/http_client.h"
@@ -70,14 +70,6 @@ class S3Connection {
   [[nodiscard]] Host& host() const { return *host_; }
 
  private:
-  // A client for https. Each member uses those before it.
-  struct SecureRoute {
-    std::unique_ptr<Network> to_proxy;  // Only if that is itself reached by https.
-    std::unique_ptr<Network> tunnel;
-    std::unique_ptr<Network> tls;
-    std::unique_ptr<HttpClient> client;
-  };
-
   S3Connection();
 
   Task<> Repeat(const S3Location& location, std::function<Task<>()> attempt, bool& any_failed);
@@ -86,14 +78,9 @@ class S3Connection {
   // Null `credentials` leave the request unsigned.
   Task<HttpDownload> Ask(const S3Request& request, const S3Settings& settings,
                          const std::string& region, const S3Credentials* credentials, int64_t now);
-  Task<HttpDownload> Deliver(Url target, HttpRequest request, const HttpUpload& upload,
-                             const S3Settings& settings);
-  HttpClient& SecureClient(const std::optional<Proxy>& proxy, const std::string& ca_file);
 
   std::unique_ptr<RealHost> host_;
-  // By the proxy's origin, or "". Made at the first need: their authorities take memory.
-  std::map<std::string, SecureRoute> secure_;
-  HttpClient plain_;
+  S3Transport transport_;
   bool answered_ = false;                       // The latest write.
   std::map<std::string, std::string> regions_;  // Of the buckets that are not in the set one.
 };

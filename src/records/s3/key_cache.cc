@@ -6,7 +6,7 @@
 namespace eshuf {
 namespace {
 
-// Keys are renewed this long before their end, or halfway there if that is later. So a program
+// Keys are renewed this long before their end, or halfway there if that is later. So an issuer
 // that fails, or gives the same keys again, is asked ever more often as the end nears.
 constexpr int64_t kMarginSeconds = 15L * 60;
 
@@ -21,30 +21,33 @@ constexpr int64_t kNever = std::numeric_limits<int64_t>::max();
 }  // namespace
 
 S3Credentials KeyCache::KeysFor(const S3Settings& settings, int64_t now) {
-  if (settings.credential_process.empty()) return settings.credentials;
+  if (settings.keys.issuers.empty()) return settings.keys.fixed;
   const std::scoped_lock lock(mutex_);
-  RenewIfDue(settings.credential_process, now);
+  RenewIfDue(settings, now);
   if (keys_ && now < keys_->expires.value_or(kNever)) return keys_->credentials;
-  throw failure_.value_or(
-      Error(ErrorKind::kDenied, "credential_process printed keys that have expired"));
+  // The caller pauses before its next attempt, which must not be spent on this failure again.
+  if (failure_ && failure_->kind() == ErrorKind::kUnavailable) renew_at_ = 0;
+  const bool printed = std::holds_alternative<CredentialProcess>(chain_.issuers.back());
+  throw failure_.value_or(Error(ErrorKind::kDenied, "{} keys that have expired",
+                                printed ? "credential_process printed" : "the role has"));
 }
 
 bool KeyCache::HaveExpired(const S3Settings& settings, int64_t now) {
-  if (settings.credential_process.empty()) return false;
+  if (settings.keys.issuers.empty()) return false;
   const std::scoped_lock lock(mutex_);
-  RenewIfDue(settings.credential_process, now);
+  RenewIfDue(settings, now);
   return keys_ && now >= keys_->expires.value_or(kNever);
 }
 
-void KeyCache::RenewIfDue(const std::string& command, int64_t now) {
-  if (std::exchange(command_, command) != command) {
+void KeyCache::RenewIfDue(const S3Settings& settings, int64_t now) {
+  if (std::exchange(chain_, settings.keys) != settings.keys) {
     keys_.reset();
     renew_at_ = 0;
   }
   if (now < renew_at_ && now >= renewed_at_ - kSetBackSeconds) return;
   renewed_at_ = now;
   try {
-    keys_ = issue_(command_);
+    keys_ = issue_(settings, now);
     failure_.reset();
   } catch (const Error& error) {
     failure_ = error;

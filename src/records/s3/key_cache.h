@@ -1,5 +1,5 @@
-// Follows keys that change: those of a credential_process, which it renews before they expire, and
-// those in a file.
+// Follows keys that change: temporary ones, which it renews before they expire, and those in a
+// file.
 #pragma once
 
 #include <cstdint>
@@ -9,16 +9,15 @@
 #include <string>
 #include <utility>
 
-#include "records/s3/credential_process.h"
 #include "records/s3/settings.h"
 #include "runtime/base/error.h"
 
 namespace eshuf {
 
-// Any thread may call. Calls block while the program runs. Times are Unix seconds.
+// Any thread may call. Calls block while keys are issued. Times are Unix seconds.
 class KeyCache {
  public:
-  using Issuer = std::function<IssuedKeys(const std::string& command)>;
+  using Issuer = std::function<IssuedKeys(const S3Settings& settings, int64_t now)>;
 
   explicit KeyCache(Issuer issue) : issue_(std::move(issue)) {}
 
@@ -33,13 +32,13 @@ class KeyCache {
   void NoteRefused(const S3Credentials& credentials);
 
  private:
-  void RenewIfDue(const std::string& command, int64_t now);
+  void RenewIfDue(const S3Settings& settings, int64_t now);
 
   Issuer issue_;
   std::mutex mutex_;
-  std::string command_;
+  KeyChain chain_;
   std::optional<IssuedKeys> keys_;
-  std::optional<Error> failure_;  // Of the last run.
+  std::optional<Error> failure_;  // Of the last renewal.
   int64_t renewed_at_ = 0;
   int64_t renew_at_ = 0;
 };

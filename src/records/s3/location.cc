@@ -44,6 +44,13 @@ std::string AmazonsUrl(const S3Endpoint& endpoint, std::string_view region, std:
 
 }  // namespace
 
+std::string AmazonsStsUrl(const S3Endpoint& endpoint, std::string_view region) {
+  if (!IsHostLabel(region)) return "";
+  // GovCloud's usual endpoints are those for FIPS.
+  const bool fips = endpoint.fips && !region.starts_with("us-gov-");
+  return fmt::format("https://sts{}.{}.{}", fips ? "-fips" : "", region, DomainOf(region));
+}
+
 S3Location S3Location::Parse(std::string_view url) {
   CHECK(IsS3Url(url));
   const std::string_view rest = url.substr(url.find("//") + 2);

@@ -39,4 +39,7 @@ struct S3Address {
 S3Address AddressOf(const S3Location& location, const S3Endpoint& endpoint,
                     std::string_view region);
 
+// Amazon's Security Token Service in the region. Empty if that cannot be a region's name.
+std::string AmazonsStsUrl(const S3Endpoint& endpoint, std::string_view region);
+
 }  // namespace eshuf

@@ -126,7 +126,7 @@ void ObjectWriter::BeginUpload() {
     throw Error(ErrorKind::kInvalid, "{}: the endpoint began no upload", location_.Url());
   }
   upload_.emplace(location_, std::move(id));
-  parts_need_md5_ = !ReadS3Settings().signs();
+  parts_need_md5_ = !ReadS3Settings(location_.Url()).signs();
   senders_ = std::make_unique<Senders>();
 }
 

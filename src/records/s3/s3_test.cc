@@ -124,13 +124,13 @@ class KeyCacheTest : public testing::Test {
  protected:
   std::string KeyAt(int64_t now) {
     now_ = now;
-    return cache_.KeysFor({.credential_process = "issue"}, now).access_key;
+    return cache_.KeysFor({.keys = {.issuers = {CredentialProcess{"issue"}}}}, now).access_key;
   }
 
   int64_t now_ = 0;
   int runs_ = 0;
   bool fails_ = false;
-  KeyCache cache_{[this](const std::string&) -> IssuedKeys {
+  KeyCache cache_{[this](const S3Settings&, int64_t) -> IssuedKeys {
     ++runs_;
     if (fails_) throw Error(ErrorKind::kDenied, "it fails");
     return {.credentials = {.access_key = std::to_string(now_)}, .expires = now_ + 3600};
@@ -181,7 +181,8 @@ class SettingsTest : public testing::Test {
 
   S3Settings Read(std::map<std::string, std::string> variables) {
     variables["HOME"] = home_.Path();
-    return ReadS3Settings([&](const std::string& name) { return variables[name]; });
+    const Environment environment = [&](const std::string& name) { return variables[name]; };
+    return ReadS3Settings(environment, AwsFiles::Read(environment), "s3://data/a");
   }
 
  private:
@@ -189,10 +190,10 @@ class SettingsTest : public testing::Test {
 };
 
 TEST_F(SettingsTest, ComeFromTheProfile) {
-  EXPECT_THAT(Read({}).credentials, testing::FieldsAre("plain", "a=b", ""));
+  EXPECT_THAT(Read({}).keys.fixed, testing::FieldsAre("plain", "a=b", ""));
   EXPECT_EQ(Read({}).region, "eu-west-1");
   const S3Settings work = Read({{"AWS_PROFILE", "work"}});
-  EXPECT_THAT(work.credentials, testing::FieldsAre("work", "c", "t"));
+  EXPECT_THAT(work.keys.fixed, testing::FieldsAre("work", "c", "t"));
   EXPECT_EQ(work.region, "us-east-1");
   EXPECT_EQ(work.endpoint.url, "http://store");
   EXPECT_THROW(Read({{"AWS_PROFILE", "nested"}}), Error);
@@ -204,10 +205,43 @@ TEST_F(SettingsTest, VariablesComeFirstAndKeysAreNeverMixed) {
                                     {"AWS_SECRET_ACCESS_KEY", "key"},
                                     {"AWS_ENDPOINT_URL", "http://all"},
                                     {"AWS_ENDPOINT_URL_S3", "http://s3"}});
-  EXPECT_THAT(settings.credentials, testing::FieldsAre("id", "key", ""));
+  EXPECT_THAT(settings.keys.fixed, testing::FieldsAre("id", "key", ""));
   EXPECT_EQ(settings.endpoint.url, "http://s3");
   EXPECT_THROW(Read({{"AWS_ACCESS_KEY_ID", "id"}}), Error);
   EXPECT_THROW(Read({{"AWS_MAX_ATTEMPTS", "many"}}), Error);
+}
+
+// These only read settings, and ask nobody.
+TEST_F(SettingsTest, AnInstancesRoleCountsOnlyIfItIsAskedFor) {
+  const auto issuers = [&](const char* disabled) {
+    return Read({{"AWS_SHARED_CREDENTIALS_FILE", "/dev/null"},
+                 {"AWS_EC2_METADATA_DISABLED", disabled}})
+        .keys.issuers;
+  };
+  EXPECT_THAT(issuers(""), testing::IsEmpty());
+  EXPECT_THAT(issuers("true"), testing::IsEmpty());
+  EXPECT_THAT(issuers("false"),
+              testing::ElementsAre(testing::VariantWith<InstanceMetadata>(testing::_)));
+}
+
+TEST_F(SettingsTest, AContainersAgentIsLocalOrHasTls) {
+  const auto signs = [&](const char* url) {
+    return Read({{"AWS_SHARED_CREDENTIALS_FILE", "/dev/null"},
+                 {"AWS_CONTAINER_CREDENTIALS_FULL_URI", url}})
+        .signs();
+  };
+  for (const char* url : {"http://127.0.0.2:1/a", "http://[::1]/a", "https://agent.invalid/a"}) {
+    EXPECT_TRUE(signs(url)) << url;
+  }
+  for (const char* url : {"http://agent.invalid/a", "http://127.0.0.1.invalid/a"}) {
+    EXPECT_THROW(signs(url), Error) << url;
+  }
+}
+
+TEST(Sts, IsThatOfTheRegion) {
+  EXPECT_EQ(AmazonsStsUrl({}, "cn-north-1"), "https://sts.cn-north-1.amazonaws.com.cn");
+  EXPECT_EQ(AmazonsStsUrl({.fips = true}, "us-east-2"), "https://sts-fips.us-east-2.amazonaws.com");
+  EXPECT_EQ(AmazonsStsUrl({}, "elsewhere.example/"), "");
 }
 
 }  // namespace

@@ -2,19 +2,14 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <optional>
 #include <string>
+#include <string_view>
+
+#include "records/s3/key_issuers.h"
+#include "records/s3/profile.h"
 
 namespace eshuf {
-
-struct S3Credentials {
-  std::string access_key;  // Without one, requests are not signed.
-  std::string secret_key;
-  std::string session_token;
-
-  bool operator==(const S3Credentials&) const = default;
-};
 
 enum class AddressingStyle : uint8_t { kAuto, kPath, kVirtual };
 
@@ -35,8 +30,8 @@ struct ProxySettings {
 };
 
 struct S3Settings {
-  S3Credentials credentials;
-  std::string credential_process;  // If it is set, `credentials` is not.
+  std::optional<std::string> profile_of_root;  // If one has the URL in its `eshuf_roots`.
+  KeyChain keys;
   std::string region = "us-east-1";
   S3Endpoint endpoint;
   ProxySettings proxies;
@@ -44,21 +39,17 @@ struct S3Settings {
   std::optional<uint32_t> attempts_max;
   bool requester_pays = false;
 
-  [[nodiscard]] bool signs() const {
-    return !credentials.access_key.empty() || !credential_process.empty();
-  }
+  [[nodiscard]] bool signs() const { return !keys.empty(); }
 };
 
-// A variable's value, if it is set.
-using Environment = std::function<std::optional<std::string>(const std::string& name)>;
-
-// Variables come before the profile in the credentials file, and that before the config file.
-// Throws kInvalid for half a key pair, a section that is missing, or a malformed value, and kDenied
-// for a role.
-S3Settings ReadS3Settings(const Environment& environment);
+// For requests to the URL. Variables come before the profile in the credentials file, and that
+// before the config file. Throws kInvalid for a section that is missing or a malformed value, and
+// as ReadKeyChain does.
+S3Settings ReadS3Settings(const Environment& environment, const AwsFiles& files,
+                          std::string_view url);
 
 // From this process's environment. A file may be half written, so after a change it blocks until
 // two readings agree.
-S3Settings ReadS3Settings();
+S3Settings ReadS3Settings(std::string_view url);
 
 }  // namespace eshuf

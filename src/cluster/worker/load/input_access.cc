@@ -51,7 +51,7 @@ std::string Confined(const pb::SignedRoots& roots, std::string path) {
 
 void RequireCredentialsFor(const std::string& path) {
   try {
-    if (!IsS3Url(path) || ReadS3Settings().signs()) return;
+    if (!IsS3Url(path) || ReadS3Settings(path).signs()) return;
   } catch (const Error& unusable) {
     throw Error(ErrorKind::kDenied, "{}: {}", path, unusable.what());
   }
