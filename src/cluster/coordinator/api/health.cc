@@ -400,6 +400,7 @@ constexpr Metric kVotes{"eshuf_metadata_member_voting", "member", "1 while it vo
 constexpr Metric kMemberBytes{"eshuf_metadata_member_bytes", "member", "The size of its file."};
 constexpr Metric kReady{"eshuf_coordinator_ready", "coordinator", "1 while it can take jobs."};
 constexpr Metric kProcesses{"eshuf_processes", "version", "Coordinators and workers that answer."};
+constexpr Metric kWorkersLive{"eshuf_workers_live", "", "Workers whose heartbeats arrive."};
 constexpr Metric kSilent{"eshuf_workers_silent", "", "Silent workers that were not drained."};
 constexpr Metric kStored{"eshuf_team_stored_bytes", "", "What counts against its quota."};
 constexpr Metric kQuota{"eshuf_team_quota_bytes", "", "Its quota, if it has one."};
@@ -455,6 +456,7 @@ void AddHealthMetrics(const json& health, Metrics& metrics) {
   add(kHealthy, "", health["healthy"]);
   add(kQuorum, "", health["metadata"]["quorum"]);
   add(kFull, "", health["metadata"]["full"]);
+  add(kWorkersLive, "", health["workers"]["live"]);
   add(kSilent, "", health["workers"]["silent"]);
   for (const json& member : health["metadata"]["members"]) {
     add(kVotes, member["address"], member["state"] == "voting");

@@ -63,6 +63,11 @@ Task<HttpResponse> Scrape(CoordinatorContext& coordinator, const Dispatcher& dis
   const nlohmann::json health = co_await check.For(call.caller);
   Metrics metrics = coordinator.counters;
   AddHealthMetrics(health, metrics);
+  // An autoscaler takes a sum of no series for an error.
+  for (const char* phase : {"queued", "planning", "partitioning", "exchanging", "committing"}) {
+    metrics.Add(kJobs, call.caller.team.name(), phase, 0);
+    metrics.Add(kJobBytes, call.caller.team.name(), phase, 0);
+  }
   for (const auto& [job, phase] : dispatcher.Phases()) {
     metrics.Add(kJobs, job->team(), phase, 1);
     metrics.Add(kJobBytes, job->team(), phase, static_cast<double>(job->bytes()));
