@@ -137,6 +137,7 @@ To understand the design, read the first entry of each group, in this order.
 | [ending-access](ending-access.md) | Three kinds of access came back after they were withdrawn. |
 | [cluster-identity](cluster-identity.md) | Empty metadata may be new or lost, so a cluster draws its id only when it is used. |
 | [audit-and-health](audit-and-health.md) | A trail for each team and kind, and one answer to "is it healthy?". |
+| [cloud-roles](cloud-roles.md) | A root's profile needs nothing stored, and botocore checks the mocks that check the program. |
 
 ## The runtime
 
@@ -147,6 +148,7 @@ To understand the design, read the first entry of each group, in this order.
 | [waiting-for-files](waiting-for-files.md) | Four ways in which a slow file stopped a whole worker. |
 | [worker-slack](worker-slack.md) | Where the last megabytes of a 64 MB worker went. |
 | [layout](layout.md) | The folders show three programs that never include each other. |
+| [packaging](packaging.md) | One symbol and two libraries kept the program on Debian. On Kubernetes a pod must tell a restart from its removal. |
 
 ## Testing and measuring
 

@@ -9,6 +9,7 @@ dependencies:
   - cryptography=50.0.2
   - datasets=5.0.1
   - fsspec=2026.6.0
+  - kubernetes-helm=4.2.0
   - lightning=2.6.6
   - matplotlib-base=3.11.2
   - minio-server=2025.01.20.14.49.07

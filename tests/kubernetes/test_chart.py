@@ -1,0 +1,81 @@
+"""The Helm chart, as far as it can be checked without Kubernetes."""
+
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from one_node import CHART
+
+HELM = shutil.which("helm", path=Path(sys.executable).parent)
+pytestmark = pytest.mark.skipif(not HELM, reason="scripts/test had no micromamba")
+yaml = pytest.importorskip("yaml")
+
+
+def helm(verb, *settings):
+    command = [HELM, *verb.split(), CHART, *(f"--set={each}" for each in settings)]
+    return subprocess.run(command, capture_output=True, text=True)
+
+
+def render(*settings):
+    assert (linted := helm("lint --strict", "image=i", *settings)).returncode == 0, linted.stdout
+    documents = yaml.safe_load_all(helm("template my", "image=i", *settings).stdout)
+    return {(each["kind"], each["metadata"]["name"]): each for each in documents if each}
+
+
+def pod_of(objects, pool):
+    return objects["StatefulSet", f"my-{pool}"]["spec"]["template"]["spec"]
+
+
+def test_the_chart_has_the_programs_version_and_only_its_flags(eshuf):
+    chart = yaml.safe_load((CHART / "Chart.yaml").read_text())
+    assert chart["version"] == chart["appVersion"] == eshuf.run("--version").decode().split()[1]
+    known = eshuf.run("node", "--help").decode().split()
+    for objects in render(), render("tls.enabled=false"):
+        for pool in "meta", "workers", "spot":
+            verb, *flags = pod_of(objects, pool)["containers"][0]["args"]
+            assert verb == "node"
+            assert {flag.split("=")[0] for flag in flags} <= set(known)
+
+
+def test_by_default_it_has_tls_budgets_and_one_pod_of_a_kind_on_a_node():
+    objects = render()
+    for pool in "meta", "workers", "spot":
+        assert objects["PodDisruptionBudget", f"my-{pool}"]["spec"]["maxUnavailable"] == 1
+        assert "podAntiAffinity" in pod_of(objects, pool)["affinity"]
+        assert "--tls-key=/tls/tls.key" in pod_of(objects, pool)["containers"][0]["args"]
+    assert objects["Secret", "my"]["data"] != render()["Secret", "my"]["data"]
+
+
+def test_it_takes_the_users_secrets_and_leaves_a_pools_size_to_an_autoscaler():
+    objects = render("existingSecret=a", "tls.existingSecret=b", "spot.replicas=null")
+    assert "Secret" not in {kind for kind, _ in objects}
+    volumes = pod_of(objects, "spot")["volumes"]
+    assert {each["secret"]["secretName"] for each in volumes if "secret" in each} == {"a", "b"}
+    assert "replicas" not in objects["StatefulSet", "my-spot"]["spec"]
+
+
+@pytest.mark.parametrize(
+    ("settings", "path", "scheme"),
+    [([], "/readyz", "HTTPS"), (["copies=1", "tls.enabled=false"], "/healthz", "HTTP")],
+)
+def test_a_workers_probe_can_pass(settings, path, scheme):
+    probe = pod_of(render(*settings), "workers")["containers"][0]["readinessProbe"]["httpGet"]
+    assert (probe["path"], probe["scheme"]) == (path, scheme)
+
+
+@pytest.mark.parametrize(
+    ("setting", "named"),
+    [
+        ("image=", "set `image`"),
+        ("meta.replicas=2", "meta/replicas"),
+        ("workers.memory=8Gi", "workers/memory"),
+        ("workers.replica=8", "replica"),
+        ("worker.replicas=8", "worker"),
+        ("workers.replicas=1", "at least 3 workers"),
+    ],
+)
+def test_bad_values_are_refused(setting, named):
+    result = helm("template my", "image=i", setting)
+    assert (result.returncode, named in result.stderr) == (1, True), result.stderr
