@@ -4,6 +4,9 @@ Each run has a new cluster on this machine, in which every worker has a capped l
 ideal is the time in which the links that are there move each byte once, and each lost byte once
 more. Every epoch is read back and checked. The last line is the worst ratio to the ideal.
 
+`fullest_for_its_link` is the most that a machine holds of the dataset, for its share of all links'
+speed. No job on a cache can come nearer to the ideal than that.
+
 Bytes sent, read and written are the workers' up to the commit, for each byte of records. All copies
 and the last byte are timed from the submit; faults end at the commit, but the caps stay. Files lie
 in memory, so disks are never slow.
@@ -75,6 +78,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--timeout", type=float, help="seconds after which a job counts as never ending")
     add("--spinners", type=int, default=4, help="for each core, in the fleet `busy`")
     add("--cap-load", action="store_true", help="also for a stored dataset, as for a cache")
+    add("--load-only", action="store_true", help="no job; the ratio is of the fullest link's share")
     add("--quick", action="store_true", help="lift the caps at the commit, and time nothing later")
     add("--export", action="store_true", help="the ratio is of load, job and export to a MinIO")
     add("--trainers", type=int, default=0, help="that resume on another epoch during the job")

@@ -44,6 +44,9 @@ class Machine:
         self.signal(signal.SIGKILL)
         shutil.rmtree(self.folder, ignore_errors=True)
 
+    def block_bytes(self) -> int:
+        return sum(x.stat().st_size for x in self.folder.glob("worker-*/blobs/*/block-[0-9]*"))
+
     def counters(self) -> Counter[str]:
         """Bytes of its link, and of its file calls. A node's include those of ended workers."""
         if self.is_destroyed:

@@ -143,6 +143,11 @@ class Trial:
         trainers = Trainers(args, self.cluster) if args.trainers else None
         data_bytes, load_seconds = self.load()
         fleet = self.plan(data_bytes)
+        held = [(x.block_bytes(), fleet[index].speed) for index, x in lab.machines.items()]
+        mean_seconds = sum(size for size, _ in held) / sum(speed for _, speed in held)
+        fullest = max(size / speed for size, speed in held) / mean_seconds
+        if args.load_only:
+            return {"times_the_ideal": fullest, "load_seconds": load_seconds}
         # A cache of files is read again without a link.
         cache_bytes_each = data_bytes / args.workers if args.dataset == "cached-s3" else 0
         ideal = ideal_seconds(self.wire_bytes(data_bytes), fleet, cache_bytes_each)
@@ -162,6 +167,7 @@ class Trial:
         figures |= {"commit_seconds": seconds if job else inf, "ideal_seconds": ideal}
         figures |= {name: used[name] / data_bytes for name in ("sent", "read", "written")}
         figures |= {"busy_share_of_cores": busy / seconds / CORES, "load_seconds": load_seconds}
+        figures["fullest_for_its_link"] = fullest
         if job and args.export:
             figures["export_seconds"] = self.export(job)
             limit = ideal + 2 * data_bytes / sum(life.speed for life in fleet[: args.workers])

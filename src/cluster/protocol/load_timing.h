@@ -37,6 +37,15 @@ inline constexpr Duration kRenewalPatience = 2500ms;
 // A load from a pipe looks this often for holders that are gone. Many parts must each ask less.
 constexpr Duration MendingPeriod(uint32_t parts) { return 4s * (1 + (parts / 100)); }
 
+// Any load renews this often, so that a machine that joins soon takes some of its work.
+constexpr Duration RenewalPeriod(uint32_t parts) { return MendingPeriod(parts) / 2; }
+
+// Before a cache is dealt out, each worker fetches filler from so many peers for so long. What
+// arrives during the warm-up does not count.
+inline constexpr int kLinkTestPeersMax = 12;
+inline constexpr Duration kLinkTestTime = 1s;
+inline constexpr Duration kLinkWarmUp = kLinkTestTime / 4;
+
 // A worker that reads a file sends a step at least this often. A client waits so long for one, and
 // a coordinator, which has lost blocks read again, a little longer.
 inline constexpr Duration kUnitStepInterval = 500ms;

@@ -35,7 +35,7 @@ class Walk {
     const std::optional<struct stat> status = StatusThroughLinks(path);
     if (!status) throw SystemError(ENOENT, path);
     if (S_ISREG(status->st_mode)) {
-      if (eaccess(path.c_str(), R_OK) != 0) throw SystemError(errno, path);
+      if (faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) != 0) throw SystemError(errno, path);
       if (!added_.contains(path) && listing_.Add(posix::Describe(path, *status), bytes_max_)) {
         added_.insert(path);
       }

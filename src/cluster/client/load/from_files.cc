@@ -3,9 +3,12 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <functional>
 #include <memory>
 #include <utility>
 
+#include "cluster/client/load/dealer.h"
+#include "cluster/client/load/link_speeds.h"
 #include "cluster/client/load/sources.h"
 #include "cluster/client/load/units.h"
 #include "cluster/protocol/coding.h"
@@ -20,8 +23,16 @@ namespace {
 
 constexpr uint64_t kUnitBytesMin = 12 * kMiB;
 constexpr uint64_t kUnitsPerCore = 8;  // At the end, cores idle for about half a unit.
-constexpr size_t kUnitsPerWorkerMin = 4;
 constexpr size_t kCopiesAtOnceMin = 256;
+
+// A cache's units are also the grain of the workers' shares. The plan must not depend on the
+// workers, or a load could not be resumed once they have changed.
+constexpr uint64_t kUnitsOfACache = 2048;
+constexpr uint64_t kBlocksPerCachedUnitMin = 2;
+constexpr uint64_t kFineCacheBytesMin = 100'000'000;  // A smaller load measures no speeds.
+
+// A unit that has been read stays open until its blocks have all their copies.
+constexpr size_t kUnitsOpenPerUnitRead = 2;
 
 // With a unit, a longer one might not fit in a request.
 constexpr size_t kWorkersHeaderBytesMax = 24 * kKiB;
@@ -46,13 +57,20 @@ std::vector<pb::InputUnit> FitToRequests(const std::vector<pb::InputUnit>& units
 
 class FileSource : public BatchSource {
  public:
-  FileSource(const Inputs& inputs, unsigned cores) : inputs_(&inputs), cores_(cores) {}
+  FileSource(const Inputs& inputs, const UploadSession& session)
+      : inputs_(&inputs), session_(&session) {}
 
   [[nodiscard]] pb::Format format() const override { return inputs_->format; }
 
   size_t Plan(uint64_t unit_bytes) override {
     // Compressed files are never split, so a few of them in one unit would leave cores idle.
-    unit_bytes = std::min(unit_bytes, std::max(bytes() / (kUnitsPerCore * cores_), kUnitBytesMin));
+    const uint64_t units = kUnitsPerCore * session_->host().cores();
+    unit_bytes = std::min(unit_bytes, std::max(bytes() / units, kUnitBytesMin));
+    // Each unit of Parquet reads its file's footer, and may then find no row group.
+    if (session_->request().cache() && bytes() >= kFineCacheBytesMin && !IsParquet(format())) {
+      const uint64_t least = kBlocksPerCachedUnitMin * session_->memory().BlockBytes();
+      unit_bytes = std::min(unit_bytes, std::max(bytes() / kUnitsOfACache, least));
+    }
     units_ = FitToRequests(PlanUnits(*inputs_, unit_bytes));
     return units_.size();
   }
@@ -77,7 +95,7 @@ class FileSource : public BatchSource {
 
  private:
   const Inputs* inputs_;
-  unsigned cores_;
+  const UploadSession* session_;
   std::vector<pb::InputUnit> units_;
 };
 
@@ -89,21 +107,22 @@ class FileLoader : public UnitLoader {
         inputs_(&inputs),
         in_place_(in_place),
         cache_(part.session.request().cache()),
-        source_(inputs, part.session.host().cores()),
+        source_(inputs, part.session),
+        dealer_(part.session),
         here_(MakeSourceLoader(part, source_)) {}
 
-  Task<size_t> Plan() override { return here_->Plan(); }
+  Task<size_t> Plan() override {
+    TaskGroup beside(session_->host());
+    if (cache_ && session_->sending()) beside.Spawn(LearnLinks());
+    const size_t units = co_await here_->Plan();
+    co_await beside.Join();
+    co_return units;
+  }
 
   Task<> Load(std::vector<size_t> units) override {
-    const size_t workers = std::max(session_->grant().workers().size(), 1);
-    size_t each = kUnitsPerWorkerMin;
-    for (const pb::UploadGrant::Worker& worker : session_->grant().workers())
-      each = std::max<size_t>(each, worker.units_at_once());
-    const size_t calls_max = sysconf(_SC_OPEN_MAX) / 4;  // Each has a connection.
-    copies_ =
-        std::make_unique<Semaphore>(std::max(std::min(4 * workers, calls_max), kCopiesAtOnceMin));
-    co_await ForEach(session_->host(), units.size(), std::min(workers * each, calls_max),
-                     [&](size_t index) { return OfferToWorkers(units[index]); });
+    std::vector<size_t> offered = units;
+    std::erase_if(offered, [&](size_t unit) { return !IsForWorkers(unit); });
+    co_await OfferAll(offered);
     std::erase_if(units, [&](size_t unit) { return part_->units[unit].by_worker; });
     co_await here_->Load(std::move(units));
   }
@@ -121,15 +140,50 @@ class FileLoader : public UnitLoader {
     return in_place_ ? pb::LoadUnit::IN_PLACE : pb::LoadUnit::STORED;
   }
 
-  Task<> OfferToWorkers(size_t number) {
+  Task<> LearnLinks() { dealer_.set_links(co_await MeasureLinks(*session_, source_.bytes())); }
+
+  [[nodiscard]] bool IsForWorkers(size_t number) const {
     const auto in_s3 = [](const pb::Extent& extent) { return IsS3Url(extent.file().path()); };
     const bool only_workers = in_place_ || cache_;
-    if (!only_workers && !std::ranges::all_of(source_.unit(number).extents(), in_s3)) co_return;
-    if (part_->format.header().size() > kWorkersHeaderBytesMax) {
-      if (!only_workers) co_return;
-      throw Error(ErrorKind::kInvalid, "a header of more than {} cannot be added {}",
-                  FormatSize(kWorkersHeaderBytesMax), cache_ ? "with --cache" : "--in-place");
-    }
+    if (!only_workers && !std::ranges::all_of(source_.unit(number).extents(), in_s3)) return false;
+    if (part_->format.header().size() <= kWorkersHeaderBytesMax) return true;
+    if (!only_workers) return false;
+    throw Error(ErrorKind::kInvalid, "a header of more than {} cannot be added {}",
+                FormatSize(kWorkersHeaderBytesMax), cache_ ? "with --cache" : "--in-place");
+  }
+
+  [[nodiscard]] uint64_t BytesOfUnit(size_t number) const {
+    uint64_t bytes = 0;
+    for (const pb::Extent& extent : source_.unit(number).extents())
+      bytes += extent.end() - extent.begin();
+    return bytes;
+  }
+
+  // More units are open as more workers join.
+  Task<> OfferAll(const std::vector<size_t>& units) {
+    const size_t calls_max = sysconf(_SC_OPEN_MAX) / 4;  // Each has a connection.
+    const size_t workers = session_->grant().workers().size();
+    copies_ =
+        std::make_unique<Semaphore>(std::max(std::min(4 * workers, calls_max), kCopiesAtOnceMin));
+    for (const size_t unit : units) dealer_.Expect(BytesOfUnit(unit));
+    size_t next = 0;
+    TaskGroup lanes(session_->host());
+    const std::function<void()> widen = [&] {
+      const size_t width =
+          std::clamp<size_t>(kUnitsOpenPerUnitRead * dealer_.capacity(), 1, calls_max);
+      while (lanes.running() < std::min(width, units.size() - next))
+        lanes.Spawn(OfferInTurn(units, next, widen));
+    };
+    widen();
+    co_await lanes.Join();
+  }
+
+  Task<> OfferInTurn(const std::vector<size_t>& units, size_t& next,
+                     const std::function<void()>& widen) {
+    for (; next < units.size(); widen()) co_await OfferToWorkers(units[next++]);
+  }
+
+  Task<> OfferToWorkers(size_t number) {
     LoadedUnit& unit = part_->units[number];
     Result<> read = co_await Try(HaveRead(number));
     unit.by_worker = read.ok();
@@ -151,21 +205,19 @@ class FileLoader : public UnitLoader {
   }
 
   Task<> HaveRead(size_t number) {
-    pb::Blob weight;
-    for (const pb::Extent& extent : source_.unit(number).extents()) {
-      weight.set_size(weight.size() + extent.end() - extent.begin());
-    }
+    const uint64_t bytes = BytesOfUnit(number);
     Setbacks setbacks(*session_);
     for (const WorkerId reader : part_->leftovers.Readers(part_->Label(number))) {
       if (!session_->placer().IsPresent(reader)) continue;
-      if ((co_await Try(Ask(reader, number, setbacks))).ok()) co_return;
+      if ((co_await Try(Ask(reader, number, setbacks, /*is_dealt=*/false))).ok())
+        co_return dealer_.NoteKept(reader, bytes);
     }
     while (true) {
-      const std::optional<Placer::Choice> choice = co_await setbacks.Choose(weight);
+      const std::optional<Placer::Choice> choice = co_await dealer_.Choose(bytes, setbacks);
       if (!choice) continue;
-      Result<> read = co_await Try(Ask(choice->worker, number, setbacks));
+      Result<> read = co_await Try(Ask(choice->worker, number, setbacks, /*is_dealt=*/true));
       const bool answered = read.ok() || read.Is(ErrorKind::kNotFound);
-      session_->placer().Settle(*choice, answered ? Result<>(std::monostate()) : read);
+      dealer_.Settle(*choice, answered ? Result<>(std::monostate()) : read);
       if (answered) co_return static_cast<void>(read.value());
       setbacks.Note(read.error(), choice->worker);
     }
@@ -178,7 +230,7 @@ class FileLoader : public UnitLoader {
                 session_->placer().Address(worker).peer().address());
   }
 
-  Task<> Ask(WorkerId worker, size_t number, Setbacks& setbacks) {
+  Task<> Ask(WorkerId worker, size_t number, Setbacks& setbacks, bool is_dealt) {
     ThrowIfStuck(worker);
     Host& host = session_->host();
     const Duration patience = setbacks.Stretch(kUnitStepPatience);
@@ -203,7 +255,10 @@ class FileLoader : public UnitLoader {
       const pb::ReadCounts before = step.counts();
       co_await call->Receive(step);
       if (!step.has_counts()) *step.mutable_counts() = before;
-      if (step.counts().file_bytes_read() != before.file_bytes_read()) moved = host.Now();
+      const uint64_t read_bytes = step.counts().file_bytes_read();
+      if (read_bytes != before.file_bytes_read()) moved = host.Now();
+      if (is_dealt && read_bytes > before.file_bytes_read())
+        dealer_.NoteProgress(worker, read_bytes - before.file_bytes_read());
       // At once, since a compressed file is one unit, however large.
       for (size_t index = unit.list.blocks_size(); const auto& found : step.found().blocks()) {
         if (request.keep() != pb::LoadUnit::STORED) break;
@@ -228,6 +283,7 @@ class FileLoader : public UnitLoader {
   bool in_place_;
   bool cache_;
   FileSource source_;
+  Dealer dealer_;
   std::unique_ptr<UnitLoader> here_;
   std::unique_ptr<Semaphore> copies_;
 };

@@ -90,13 +90,23 @@ std::optional<Placer::Choice> Placer::Choose(const pb::Blob& blob,
         Place(holders, hop, [&](const Worker& one) { return !HasMachine(avoided, one.location); });
   }
   if (chosen == nullptr) return std::nullopt;
-  ++chosen->calls;
+  Choice choice = Begin(*chosen, blob);
+  choice.stays_here = stays_here;
+  return choice;
+}
+
+std::optional<Placer::Choice> Placer::ChooseThis(WorkerId worker, const pb::Blob& blob) {
+  return Takes(worker) ? std::optional(Begin(workers_.at(worker), blob)) : std::nullopt;
+}
+
+Placer::Choice Placer::Begin(Worker& worker, const pb::Blob& blob) {
+  const Choice choice{.worker = WorkerId(worker.listed.address().peer().id()),
+                      .bytes = blob.size(),
+                      .hop = std::min<size_t>(blob.holders().size(), kHops - 1)};
+  ++worker.calls;
   ++calls_;
-  Give(*chosen, hop, static_cast<int64_t>(blob.size()));
-  return Choice{.worker = WorkerId(chosen->listed.address().peer().id()),
-                .bytes = blob.size(),
-                .hop = hop,
-                .stays_here = stays_here};
+  Give(worker, choice.hop, static_cast<int64_t>(choice.bytes));
+  return choice;
 }
 
 void Placer::Settle(const Choice& choice, const Result<>& outcome) {

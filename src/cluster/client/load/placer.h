@@ -50,6 +50,8 @@ class Placer {
   // Report each choice's outcome to Settle. The machines of the workers that have `failed` with
   // this blob come last, since one that is stuck has several workers with the fewest bytes.
   std::optional<Choice> Choose(const pb::Blob& blob, std::span<const WorkerId> failed = {});
+  // For a first copy whose place the caller has decided. No value unless that worker Takes it.
+  std::optional<Choice> ChooseThis(WorkerId worker, const pb::Blob& blob);
   void Settle(const Choice& choice, const Result<>& outcome);
 
   // These take any worker that was ever offered. One is present if it is offered now, and its last
@@ -58,6 +60,10 @@ class Placer {
   [[nodiscard]] bool IsPresent(WorkerId worker) const {
     return IsOffered(worker) && !workers_.at(worker).silent;
   }
+  [[nodiscard]] bool Takes(WorkerId worker) const {
+    return IsOffered(worker) && !IsShunned(workers_.at(worker));
+  }
+  [[nodiscard]] uint64_t TurnOf(WorkerId worker) const { return workers_.at(worker).turn; }
   // One whose disk hangs is offered only if the copies cannot do without it.
   [[nodiscard]] bool MayBeStuck(WorkerId worker) const {
     return !IsOffered(worker) || workers_.at(worker).listed.stuck();
@@ -100,6 +106,7 @@ class Placer {
 
   Worker* Place(std::span<const Location> holders, size_t hop,
                 const std::function<bool(const Worker&)>& fits);
+  Choice Begin(Worker& worker, const pb::Blob& blob);
   [[nodiscard]] size_t RacksOf(const pb::Blob& blob) const;
   [[nodiscard]] bool IsShunned(const Worker& worker) const;
   static void Give(Worker& worker, size_t hop, int64_t bytes);

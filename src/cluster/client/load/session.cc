@@ -1,5 +1,6 @@
 #include "cluster/client/load/session.h"
 
+#include <algorithm>
 #include <chrono>
 #include <map>
 #include <utility>
@@ -79,7 +80,9 @@ Task<> UploadSession::FindOwnMachine(const std::function<bool(const std::string&
 Task<> UploadSession::KeepRenewing() {
   while (true) {
     co_await host().Sleep(kRenewalGapMin);
-    const Duration in_good_time = std::chrono::seconds(grant_.valid_seconds()) / kRenewalsInAGrant;
+    const Duration in_good_time =
+        std::min<Duration>(std::chrono::seconds(grant_.valid_seconds()) / kRenewalsInAGrant,
+                           RenewalPeriod(request_.parts()));
     if (!complained_) co_await WaitAtMost(host(), complaint_, in_good_time);
     complained_ = false;
     Result<> renewed = co_await Try(Renew());

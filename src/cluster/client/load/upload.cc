@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <map>
 #include <numeric>
+#include <unordered_map>
 #include <utility>
 #include <vector>
 
@@ -44,15 +44,14 @@ uint64_t HashOfPlaces(const Inputs& inputs) {
 }
 
 // By path. See pb::DatasetFile::identity.
-using Identities = std::map<std::string, uint64_t>;
+using Identities = std::unordered_map<std::string, uint64_t>;
 
 Identities IdentitiesOf(const Inputs& inputs) {
-  Identities identities;
+  Identities identities(inputs.files.size());
+  RealPaths real_paths;
   for (const pb::InputFile& file : inputs.files) {
     if (file.stream()) continue;
-    const std::string path = IsS3Url(file.path())
-                                 ? file.path()
-                                 : std::filesystem::weakly_canonical(file.path()).string();
+    const std::string path = IsS3Url(file.path()) ? file.path() : real_paths.Of(file.path());
     identities[file.path()] =
         LoadAs<uint64_t>(Sha256(fmt::format("{}:{}:{}", file.size(), file.version(), path)).data());
   }
@@ -120,7 +119,7 @@ class Upload {
     }
     if (part_->keys) co_await part_->keys->CheckPart();
     if (session_->sending()) reply = co_await Seal();
-    *result_.summary.mutable_digest() = DigestOf(WholeList());
+    *result_.summary.mutable_digest() = DigestOfUnits();
     pb::Digest& stored = *reply.mutable_summary()->mutable_digest();
     if (reply.has_document() && FromMessage(stored) == FromMessage(result_.summary.digest())) {
       // Lost blocks cannot be read back, but each is compared as it is made again.
@@ -180,6 +179,14 @@ class Upload {
     co_await part_->keys->CheckAllParts(reply);
     request.set_keys_checked(true);
     co_await session_->Join(request);
+  }
+
+  [[nodiscard]] pb::Digest DigestOfUnits() const {
+    PartDigest digest;
+    for (const LoadedUnit& unit : part_->units) {
+      for (const pb::LoadedBlock& loaded : unit.list.blocks()) digest.Append(loaded.block());
+    }
+    return digest.Message();
   }
 
   [[nodiscard]] pb::BlockList WholeList() const {

@@ -11,6 +11,7 @@
 #include "cluster/protocol/load_proofs.h"
 #include "cluster/worker/load/input_access.h"
 #include "cluster/worker/load/key_check.h"
+#include "cluster/worker/load/link_tests.h"
 #include "cluster/worker/load/loaded_bytes.h"
 #include "cluster/worker/load/reread.h"
 #include "cluster/worker/load/room.h"
@@ -140,6 +141,9 @@ Task<> ServeLoads(WorkerContext& worker) {
   worker.server.Handle(service.loaded(), &LoadedBytes::Count);
   KeyChecks keys(worker);
   worker.server.Handle(keys, &KeyChecks::Check);
+  LinkTests links(worker);
+  worker.server.Handle(links, &LinkTests::Test);
+  worker.server.Handle(links, &LinkTests::Fill);
   SourceReads rereads(worker, turns);
   worker.server.Handle(rereads, &SourceReads::Reread);
   worker.server.Handle(rereads, &SourceReads::Check);
