@@ -57,3 +57,7 @@ The last 60 s were the heirs' missed waves, with idle links.
 An earlier trial (1062a4c2) still had the old rule for broken links. It stood at 19% after three minutes, with 3,500 connections on a worker and 0.5 MB/s on its link, and was cancelled.
 
 My wrong guess was that the tail would matter most, as it did on 200 machines. At this width the cost of a pull and the feedback of remedies come first, and neither shows on 16 simulated workers.
+
+## 200 machines: the question, before the run
+
+With larger pulls and rarer splits, does the new exchange end the deep bed's job on 200 machines in 65 s, where the links allow 54? The simulator charges nothing for a packet, so it cannot say.
