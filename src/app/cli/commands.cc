@@ -16,6 +16,7 @@ void DefineProgram(CLI::App& app) {
   AddDatasetCommands(app);
   AddJobCommands(app);
   AddReadCommands(app);
+  AddShowCommand(app);
   AddDecodeRowsCommand(app);
   app.add_subcommand(kRowsHelperCommand)->group("")->callback(RunRowsHelper);
   AddAuditCommand(app);

@@ -14,6 +14,7 @@ void AddShuffleCommand(CLI::App& app);
 void AddDatasetCommands(CLI::App& app);
 void AddJobCommands(CLI::App& app);
 void AddReadCommands(CLI::App& app);
+void AddShowCommand(CLI::App& app);
 void AddDecodeRowsCommand(CLI::App& app);
 void AddAuditCommand(CLI::App& app);
 void AddClusterCommands(CLI::App& app);

@@ -60,6 +60,11 @@ Connection::Connection()
                     .secure = secure_.get(),
                     .on_delay = TellOfDelay}) {}
 
+std::string Connection::Fetch(std::string path, HttpQuery query) {
+  HttpRequest request{.method = "GET", .path = std::move(path), .query = std::move(query)};
+  return Run(api_.Send(std::move(request))).body;
+}
+
 bool NamesJob(const std::string& word) {
   return ParseId(word) && !std::filesystem::is_directory(word);
 }

@@ -20,6 +20,9 @@ class Connection {
   RealHost& host() { return *host_; }
   ApiClient& api() { return api_; }
 
+  // The body of a GET.
+  std::string Fetch(std::string path, HttpQuery query = {});
+
   template <typename T>
   T Run(Task<T> task) {
     return host_->Run(std::move(task));

@@ -14,6 +14,7 @@
 #include "app/cli/commands.h"
 #include "app/cli/connection.h"
 #include "app/cli/option_checks.h"
+#include "app/cli/origins.h"
 #include "app/cli/part.h"
 #include "app/cli/progress_bar.h"
 #include "app/cli/steps.h"
@@ -35,9 +36,7 @@ struct ReadArguments {
   std::string folder;
   std::string compress;
   std::optional<std::string> shard;
-  std::string position;
-  std::optional<uint64_t> sequence_length;
-  std::optional<uint64_t> carry;
+  RangeArguments range;
   std::optional<std::string> part;
   uint32_t seconds = 24 * 3600;
   uint32_t patience_seconds = kReadPatienceDefault / 1s;
@@ -66,13 +65,8 @@ std::unique_ptr<JobReader> OpenJobToWrite(Connection& cluster, const ReadArgumen
   return job;
 }
 
-std::string Fetch(Connection& cluster, std::string path, HttpQuery query = {}) {
-  HttpRequest request{.method = "GET", .path = std::move(path), .query = std::move(query)};
-  return cluster.Run(cluster.api().Send(std::move(request))).body;
-}
-
 Manifest FetchManifest(Connection& cluster, std::string_view job) {
-  return ParseManifest(Fetch(cluster, JobPath(job, "manifest")));
+  return ParseManifest(cluster.Fetch(JobPath(job, "manifest")));
 }
 
 // Prints `facts` and the manifest's totals as JSON, or else one line.
@@ -89,7 +83,7 @@ void Report(const ReadArguments& arguments, std::string_view verb, const Manifes
 
 void PrintManifest(const ReadArguments& arguments) {
   Connection cluster;
-  WriteToStandardOutput(Fetch(cluster, JobPath(arguments.job, "manifest")));
+  WriteToStandardOutput(cluster.Fetch(JobPath(arguments.job, "manifest")));
 }
 
 void Cat(const ReadArguments& arguments) {
@@ -177,49 +171,9 @@ void PrintOrigins(const nlohmann::json& origins) {
   PrintTable(rows);
 }
 
-bool FollowsAStop(const pb::Mixture& mix) {
-  const auto has_stops = [](const pb::Mixture::Source& source) { return source.stops_size() > 0; };
-  return std::ranges::any_of(mix.sources(), has_stops) ||
-         std::ranges::any_of(mix.resting(), has_stops);
-}
-
-HttpQuery RangeQuery(uint64_t begin, uint64_t end, const ReadArguments& arguments) {
-  std::optional<uint64_t> length = arguments.sequence_length;
-  if (const uint64_t carry = arguments.carry.value_or(0); length && carry > 0) {
-    for (uint64_t* bound : {&begin, &end}) {
-      *bound = std::max(std::min(*bound, UINT64_MAX / *length) * *length, carry) - carry;
-    }
-    length = 1;
-  }
-  HttpQuery query{{"begin", std::to_string(begin)}, {"end", std::to_string(end)}};
-  if (length) query["sequence_length"] = std::to_string(*length);
-  return query;
-}
-
 void LocateRange(const ReadArguments& arguments) {
-  const std::string_view range = arguments.position;
-  const size_t colon = range.find(':');
-  const std::optional<uint64_t> begin = ParseWholeNumber(range.substr(0, colon));
-  const std::optional<uint64_t> end = colon == std::string::npos
-                                          ? begin.value_or(0) + 1
-                                          : ParseWholeNumber(range.substr(colon + 1));
-  if (!begin || !end) {
-    throw Error(ErrorKind::kInvalid, "'{}' is no range. Write 100:200 for 100 up to 199", range);
-  }
-  HttpQuery query = RangeQuery(*begin, *end, arguments);
   Connection cluster;
-  if (arguments.sequence_length && !arguments.carry &&
-      FollowsAStop(FetchManifest(cluster, arguments.job).mix)) {
-    throw Error(ErrorKind::kInvalid,
-                "this job goes on after a stop in mid-epoch, so a carry may have come before its "
-                "tokens. Give the carry's length with --carry, or 0 if there was none");
-  }
-  nlohmann::json origins = nlohmann::json::array();
-  for (nlohmann::json page = {{"next", 0}}; page.contains("next");) {
-    query["from"] = page.at("next").dump();
-    page = nlohmann::json::parse(Fetch(cluster, JobPath(arguments.job, "positions"), query));
-    std::ranges::move(page.at("records"), std::back_inserter(origins));
-  }
+  const nlohmann::json origins = FetchOrigins(cluster, arguments.job, arguments.range);
   if (arguments.as_exclusions) {
     for (const nlohmann::json& origin : origins) {
       fmt::print("{}:{}\n", TextAt(origin, "dataset"), TextAt(origin, "record_in_dataset"));
@@ -230,13 +184,13 @@ void LocateRange(const ReadArguments& arguments) {
 }
 
 void Locate(const ReadArguments& arguments) {
-  if (arguments.sequence_length || arguments.as_exclusions ||
-      arguments.position.find(':') != std::string::npos) {
+  if (arguments.range.sequence_length || arguments.as_exclusions ||
+      arguments.range.position.find(':') != std::string::npos) {
     return LocateRange(arguments);
   }
   Connection cluster;
-  const nlohmann::json origin = cluster.Run(
-      cluster.api().Get(JobPath(arguments.job, "positions/" + PercentEncode(arguments.position))));
+  const nlohmann::json origin = cluster.Run(cluster.api().Get(
+      JobPath(arguments.job, "positions/" + PercentEncode(arguments.range.position))));
   if (arguments.json) return PrintJson(origin);
   fmt::print("Input record {}: record {} of {}, in dataset {} (all counted from 0)\n",
              origin.at("record").get<uint64_t>(), origin.at("record_in_file").get<uint64_t>(),
@@ -247,8 +201,8 @@ void PrintUrls(const ReadArguments& arguments) {
   Connection cluster;
   const Manifest manifest = FetchManifest(cluster, arguments.job);
   RequireServedShards(manifest.format);
-  const auto ticket = nlohmann::json::parse(Fetch(
-      cluster, JobPath(arguments.job, "ticket"), {{"seconds", std::to_string(arguments.seconds)}}));
+  const auto ticket = nlohmann::json::parse(cluster.Fetch(
+      JobPath(arguments.job, "ticket"), {{"seconds", std::to_string(arguments.seconds)}}));
   const std::string folder = cluster.api().url() + ticket.at("path").get<std::string>() + "/";
   std::vector<std::string> urls;
   urls.reserve(manifest.shards.size());
@@ -308,17 +262,7 @@ void AddReadCommands(CLI::App& app) {
 
   CLI::App* const locate =
       add("locate", "Say which input records are at positions of the output", Locate);
-  locate
-      ->add_option("POSITION", arguments->position,
-                   "Counted from 0, or BEGIN:END for those from BEGIN up to END")
-      ->required();
-  locate
-      ->add_option("--sequence-length", arguments->sequence_length,
-                   "POSITION counts sequences of so many tokens, and not records")
-      ->transform(WholeNumber(1, UINT32_MAX));
-  locate->add_option("--carry", arguments->carry, "So many tokens came before the epoch's own")
-      ->transform(WholeNumber(0, UINT32_MAX))
-      ->needs("--sequence-length");
+  AddRangeOptions(*locate, arguments->range);
   locate
       ->add_flag("--exclusions", arguments->as_exclusions,
                  "Print lines of SOURCE:NUMBER, as --exclude takes them")

@@ -21,6 +21,8 @@ std::unique_ptr<UnitReader> OpenParquetUnit(std::string_view /*header*/,
   throw ArrowNeeded();
 }
 
+std::string FirstRowAsText(std::string_view /*file*/) { throw ArrowNeeded(); }
+
 std::unique_ptr<ParquetWriter> ParquetWriter::Open(std::string_view /*header*/, PageCodec /*codec*/,
                                                    unsigned /*threads*/, FileWriter& /*file*/) {
   throw ArrowNeeded();

@@ -44,6 +44,9 @@ void SettleSchema(pb::ParquetSchema& schema);
 std::unique_ptr<UnitReader> OpenParquetUnit(std::string_view header, const pb::InputUnit& unit,
                                             const ReadLimits& limits, std::span<char> buffer);
 
+// For people: a line for each column of the first row of this whole Parquet file.
+std::string FirstRowAsText(std::string_view file);
+
 enum class PageCodec : uint8_t { kNone, kSnappy, kZstd };
 
 // A place in a file, and the CRC-32 of all bytes before it.

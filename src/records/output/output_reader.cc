@@ -226,6 +226,12 @@ Manifest VerifyFolder(const std::string& folder) {
   return manifest;
 }
 
+void ReadShardRecords(const std::string& folder, const pb::OutputPlan& plan,
+                      const ShardEntry& shard,
+                      const std::function<void(const RecordBatch&)>& take) {
+  ReadShard(folder, plan, shard, take);
+}
+
 void ReadFolderRecords(const std::string& folder,
                        const std::function<void(const RecordBatch&)>& take) {
   const Manifest manifest = ReadManifest(folder);

@@ -24,6 +24,10 @@ Manifest VerifyFolder(const std::string& folder);
 void ReadFolderRecords(const std::string& folder,
                        const std::function<void(const RecordBatch&)>& take);
 
+// The same for one shard of the folder's plan.
+void ReadShardRecords(const std::string& folder, const pb::OutputPlan& plan,
+                      const ShardEntry& shard, const std::function<void(const RecordBatch&)>& take);
+
 // Gives `take` what each shard's writer returned, as the index tells it, without looking at the
 // shards. It gives nothing if the index is missing or has the wrong header or size.
 void RecallShards(const std::string& folder, const pb::OutputPlan& plan, const Manifest& manifest,
