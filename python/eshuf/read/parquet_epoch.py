@@ -8,6 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from eshuf.read.epoch import Epoch, Record
+from eshuf.read.parquet_values import rows_of
 from eshuf.read.runs import Runs
 from eshuf.read.samples import Batch
 
@@ -31,7 +32,7 @@ class ParquetEpoch(Epoch):
         return open_file(pa.BufferReader(self._read_footer())).schema_arrow
 
     def read(self, runs: Runs) -> Iterator[Record]:
-        return (row for table in self._tables(runs) for row in table.to_pylist())
+        return (row for table in self._tables(runs) for row in rows_of(table))
 
     def read_batches(self, runs: Runs, size: int) -> Iterator[Batch]:
         parts: list[pa.Table] = []

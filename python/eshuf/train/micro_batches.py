@@ -8,6 +8,7 @@ import torch
 
 from eshuf.read.epoch import Epoch
 from eshuf.read.packed import IGNORED_LABEL, PackedBatch
+from eshuf.read.parquet_values import rows_of
 from eshuf.read.samples import Batch
 from eshuf.read.sequences import TokenBatch
 
@@ -44,7 +45,7 @@ class Decoded:
 
     def __call__(self, batch: Batch) -> Any:  # noqa: ANN401
         is_list = isinstance(batch, list)
-        return self.collator([*map(self.epoch.decode, batch)] if is_list else batch.to_pylist())
+        return self.collator([*map(self.epoch.decode, batch)] if is_list else rows_of(batch))
 
 
 @dataclass
