@@ -4,7 +4,7 @@ import bisect
 import io
 import struct
 import zlib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from functools import partial
 from itertools import accumulate
 from typing import NamedTuple
@@ -12,10 +12,10 @@ from typing import NamedTuple
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from eshuf.errors import CorruptError, RefusedError
+from eshuf.errors import CorruptError
 from eshuf.read.folder_epoch import INDEX, INDEX_HEADER, MARK, read_index_header
 from eshuf.read.parquet_epoch import ParquetEpoch, open_file
-from eshuf.read.parquet_pages import Page, crc_through, excerpt, pages_of
+from eshuf.read.parquet_pages import excerpt
 from eshuf.read.prefetch import prefetched
 from eshuf.read.runs import Runs
 from eshuf.read.stores import Store
@@ -70,30 +70,16 @@ class ParquetFolderEpoch(ParquetEpoch):
     def _read_footer(self, shard: int = 0) -> bytes:
         return self._read_block(shard, len(self._marks[shard]) // MARK.size - 2)[1]
 
-    def _read_block(
-        self, shard: int, block: int, chunks: Iterable[tuple[int, int]] = ()
-    ) -> tuple[int, bytes, list[list[Page]]]:
-        """Its offset, its bytes, and the pages of these ascending parts of the file. All is checked
-        but those pages' bodies, for which the CRCs in their headers stand."""
-        begin, crc = MARK.unpack_from(self._marks[shard], block * MARK.size)
-        end, crc_after = MARK.unpack_from(self._marks[shard], (block + 1) * MARK.size)
+    def _read_block(self, shard: int, block: int) -> tuple[int, bytes]:
+        """Its offset and its bytes."""
+        begin, crc_before = MARK.unpack_from(self._marks[shard], block * MARK.size)
+        end, crc = MARK.unpack_from(self._marks[shard], (block + 1) * MARK.size)
         name = self.shards[shard].name
-        damaged = CorruptError.in_folder(self._place, f"{name} from byte {begin}")
         possible = 0 < end - begin <= 2 * self.shards[shard].bytes + 2**30
         content = self._store.read(name, begin, end) if possible else b""
-        if not possible or len(content) != end - begin:
-            raise damaged
-        view, at, pages, whole = memoryview(content), 0, [], partial(zlib.crc32, content, crc)
-        for first, last in chunks:
-            try:
-                pages.append(pages_of(view[first - begin : last - begin]))
-            except (RefusedError, IndexError) as error:
-                raise error if whole() == crc_after else damaged from None
-            crc = crc_through(pages[-1], zlib.crc32(view[at : first - begin], crc))
-            at = last - begin
-        if zlib.crc32(view[at:], crc) != crc_after:
-            raise damaged
-        return begin, content, pages
+        if not possible or len(content) != end - begin or zlib.crc32(content, crc_before) != crc:
+            raise CorruptError.in_folder(self._place, f"{name} from byte {begin}")
+        return begin, content
 
     def _reads(self, runs: Runs) -> Iterator[Callable[[], pa.Table]]:
         position = runs.next_from(runs.begin)
@@ -112,6 +98,7 @@ class ParquetFolderEpoch(ParquetEpoch):
             position = runs.next_from(first)
 
     def _read_group(self, shard: int, layout: _Layout, group: int, slices: list[slice]) -> pa.Table:
+        offset, content = self._read_block(shard, group)
         footer, schema, plain_fields = layout
         chunks = footer.row_group(group)
         unwanted = 1 - sum(part.stop - part.start for part in slices) / chunks.num_rows
@@ -121,26 +108,21 @@ class ParquetFolderEpoch(ParquetEpoch):
             for leaf, field in plain_fields.items()
             if chunks.column(leaf).total_uncompressed_size * unwanted > _PAGE_BYTES * len(slices)
         }
-        places = [_place_of(chunks.column(leaf)) for leaf in sparse]
-        offset, content, pages = self._read_block(shard, group, places)
         file = open_file(_FileWithOneBlock(offset, content), footer)
         others = [leaf for leaf in range(chunks.num_columns) if leaf not in sparse]
         table = file.reader.read_row_group(group, others, use_threads=False)
         columns = _picked(table, slices).columns
-        for (leaf, field), (begin, _), own in zip(sparse.items(), places, pages, strict=True):
-            if not (some := excerpt(own, slices)).is_sound:
-                raise CorruptError.in_folder(self._place, self.shards[shard].name)
+        for leaf, field in sparse.items():
+            chunk = chunks.column(leaf)
+            begin = chunk.dictionary_page_offset or chunk.data_page_offset
+            pages = memoryview(content)[begin - offset :][: chunk.total_compressed_size]
+            some = excerpt(pages, slices)
             # With a buffer, pyarrow reads no further than its first batch takes it.
             reader = open_file(_FileWithOneBlock(begin, some.pages), footer, len(some.pages)).reader
             count = some.slices[-1].stop
             rows = next(reader.iter_batches(count, [group], [leaf], use_threads=False))
             columns.insert(field, _picked(pa.Table.from_batches([rows]), some.slices)[0])
         return pa.Table.from_arrays(columns, schema=schema)
-
-
-def _place_of(chunk: pq.ColumnChunkMetaData) -> tuple[int, int]:
-    begin = chunk.dictionary_page_offset or chunk.data_page_offset
-    return begin, begin + chunk.total_compressed_size
 
 
 def _picked(table: pa.Table, slices: list[slice]) -> pa.Table:

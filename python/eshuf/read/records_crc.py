@@ -23,11 +23,6 @@ def records_crc(shards: Iterable[tuple[int, int, int]], trailer_bytes: int) -> i
     return total
 
 
-def crc_after(crc: int, size: int, own_crc: int) -> int:
-    """As `zlib.crc32(data, crc)`, from the size of the data and their own CRC-32."""
-    return _followed(crc, size) ^ own_crc
-
-
 def _followed(remainder: int, zeros: int) -> int:
     pages, rest = divmod(zeros, len(_PAGE))
     remainder = zlib.crc32(_PAGE[:rest], remainder ^ _ONES) ^ _ONES
