@@ -125,6 +125,7 @@ To understand the design, read the first entry of each group, in this order.
 | [python-hand-overs](python-hand-overs.md) | Readers in Python are bound by handing the interpreter over. |
 | [trainer-frameworks](trainer-frameworks.md) | How Lightning and Accelerate went wrong with ranks and resumes. |
 | [a-stated-place](a-stated-place.md) | Reading moves no place. Only a bookmark does, when the trainer gives it a batch. |
+| [more-trainers](more-trainers.md) | Hugging Face's trainer is shown no length, records are packed by best fit, and JAX's processes compare too. |
 | [trainers-by-public-hooks](trainers-by-public-hooks.md) | A callback and a bookmark replaced the guesses at what a framework was doing. |
 
 ## Access

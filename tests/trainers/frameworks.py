@@ -9,7 +9,7 @@ import warnings
 from pathlib import Path
 
 import torch
-from training import lightning, numbers
+from training import OneWeight, lightning, numbers
 
 import eshuf
 from eshuf.lightning import EpochCallback
@@ -30,14 +30,7 @@ def note(log, rank, batch):
 def fit(folders, log, checkpoints, save, resume=None, loader=None, **options):
     """With several folders, each of Lightning's epochs reads another."""
 
-    class Model(lightning.LightningModule):
-        def __init__(self):
-            super().__init__()
-            self.weight = torch.nn.Parameter(torch.zeros(()))
-
-        def configure_optimizers(self):
-            return torch.optim.SGD(self.parameters(), lr=0)
-
+    class Model(OneWeight):
         def train_dataloader(self):
             return EpochLoader(dataset_of(folders[self.current_epoch]), numbers)
 

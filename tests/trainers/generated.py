@@ -7,7 +7,17 @@ import random
 import threading
 from functools import partial
 
-from training import COUNT, EPOCHS, accelerate, devices, lightning, numbers, of_all_ranks, torch
+from training import (
+    COUNT,
+    EPOCHS,
+    OneWeight,
+    accelerate,
+    devices,
+    lightning,
+    numbers,
+    of_all_ranks,
+    torch,
+)
 
 from eshuf import Batches, Bookmark
 from eshuf.lightning import EpochCallback
@@ -153,14 +163,7 @@ class Stage:
     def fit(self, before):
         stage = self
 
-        class Model(lightning.LightningModule):
-            def __init__(self):
-                super().__init__()
-                self.weight = torch.nn.Parameter(torch.zeros(()))
-
-            def configure_optimizers(self):
-                return torch.optim.SGD(self.parameters(), lr=0)
-
+        class Model(OneWeight):
             def train_dataloader(self):
                 return stage.loader(self.current_epoch)
 

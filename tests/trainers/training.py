@@ -101,19 +101,27 @@ def on_ranks(processes, check, folders, to, **arguments):
     assert code == 0, errors
 
 
-class Model(lightning.LightningModule):
+class OneWeight(lightning.LightningModule):
+    def __init__(self):
+        super().__init__()
+        self.weight = torch.nn.Parameter(torch.zeros(()))
+
+    def configure_optimizers(self):
+        return torch.optim.SGD(self.parameters(), lr=0)
+
+
+class Model(OneWeight):
     """Saves in every hook. `saved` maps each checkpoint to the records trained on before it."""
 
     def __init__(self, epochs, folder, size, estimates, stop_after):
         super().__init__()
-        self.weight = torch.nn.Parameter(torch.zeros(()))
         self.epochs, self.folder, self.size = epochs, folder, size
         self.estimates, self.stop_after = estimates, stop_after
         self.seen, self.saved = [], {}
 
     def configure_optimizers(self):
         assert not self.estimates or self.trainer.estimated_stepping_batches > 0
-        return torch.optim.SGD(self.parameters(), lr=0)
+        return super().configure_optimizers()
 
     def train_dataloader(self):
         return loader_of(self.epochs[min(self.current_epoch, len(self.epochs) - 1)], self.size)
