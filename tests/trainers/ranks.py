@@ -14,6 +14,8 @@ import eshuf
 from eshuf.torch import EpochDataset, EpochLoader
 from eshuf.train import agreement
 
+agreement._THREAD_SECONDS = 10
+
 READERS = {
     "EpochLoader": EpochLoader,
     "Batches": lambda dataset: dataset.batches.read(),

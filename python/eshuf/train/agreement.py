@@ -16,7 +16,9 @@ from typing import Any, NamedTuple
 
 from eshuf.world import process_group, store_of_ranks
 
-_THREAD_SECONDS = 10  # By which a thread may be behind another that was started with it.
+# By which a rank may be behind, as it saves, after its thread has begun a loop alone. Only a wrong
+# program waits it out, and gets its error before NCCL's time-out of 600 s.
+_THREAD_SECONDS = 300
 
 
 class Claim(NamedTuple):
