@@ -1,7 +1,9 @@
 """An export ends with the right folder or says why not, whatever its writers and readers meet."""
 
+import itertools
 import json
 import os
+import random
 import re
 
 import pytest
@@ -106,3 +108,23 @@ def test_a_repeat_gives_back_the_card_that_was_lost_or_cut(cluster, name, tmp_pa
         harm()
         cluster.run(*export)
         assert card.read_text() == right
+
+
+def test_an_epoch_for_export_keeps_neighbouring_segments_together(start_cluster, tmp_path):
+    cluster = start_cluster(workers=3, memory="64MB")
+    dice = random.Random(1)
+    records = [dice.randbytes(1000) for _ in range(90_000)]
+    cluster.run("dataset", "add", "data", "-", "--format=fixed:1000", input=b"".join(records))
+
+    def changes_of_holder(job):
+        paths = cluster.folder.glob(f"worker-*/blobs/{job}/s-*")
+        holders = [x.parents[2] for x in sorted(paths, key=lambda x: int(x.name.split("-")[2]))]
+        return sum(a != b for a, b in itertools.pairwise(holders))
+
+    usual = cluster.shuffle("data", "--seed=1", "--no-spare")
+    job = cluster.shuffle("data", "--seed=2", "--no-spare", "--for-export", "--shards=5")
+    assert 2 * changes_of_holder(job) < changes_of_holder(usual)
+    cluster.workers[0].wipe()
+    cluster.up()
+    cluster.run("export", job, tmp_path / "out")
+    assert_output(tmp_path / "out", records, 2, shard_count=5, extension="bin")

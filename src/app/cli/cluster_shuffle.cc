@@ -280,7 +280,7 @@ class ClusterShuffle {
   // A mixture is settled here, as the local command does it, and the job gets its recipe. So
   // sources go by their paths, and --after may name a folder.
   [[nodiscard]] Json RequestWith(const std::string& seed) const {
-    Json request{{"datasets", Datasets()}, {"spare", false}};
+    Json request{{"datasets", Datasets()}, {"spare", false}, {"for_export", true}};
     if (!mixer_) {
       request.update({{"seed", seed}, {"epoch", options_.epoch}});
       if (options_.shards) request["shards"] = *options_.shards;

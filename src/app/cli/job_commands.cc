@@ -43,6 +43,7 @@ struct Arguments {
   bool dry_run = false;
   bool several_sets = false;
   bool no_spare = false;
+  bool for_export = false;
   bool wait = false;
   bool all_copies = false;
 };
@@ -110,6 +111,7 @@ Task<Json> Submit(ApiClient& api, const Arguments& arguments) {
   request.update(MixFields(arguments.mix));
   if (arguments.dry_run) request["dry_run"] = true;
   if (arguments.no_spare) request["spare"] = false;
+  if (arguments.for_export) request["for_export"] = true;
   if (arguments.keep_last) request["keep_last"] = *arguments.keep_last;
   if (arguments.run) request["run"] = *arguments.run;
   if (arguments.several_sets) request["several_sets"] = true;
@@ -263,6 +265,11 @@ void AddSubmit(CLI::App& app, const std::shared_ptr<Arguments>& arguments) {
   // when the disks cannot hold two copies. See journal/spare-copies.md.
   submit.add_flag("--no-spare", arguments->no_spare,
                   "Keep one copy, to save disk; readers then wait while lost parts are rebuilt");
+  // An export then sends each byte over one link, and not three. It is off because trainers, which
+  // all read the same stretch of an epoch, would then wait for one worker. Use it for an epoch
+  // that is only exported. See journal/one-command.md.
+  submit.add_flag("--for-export", arguments->for_export,
+                  "Keep each shard on few workers: quicker to export, slower to train from");
   submit.add_flag("--wait", arguments->wait, "Return when the job has ended");
 }
 

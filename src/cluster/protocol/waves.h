@@ -83,7 +83,8 @@ inline std::vector<CellRange> CutEvenly(CellRange range, uint32_t cells, uint64_
 
 inline Deal DealOf(const pb::ExchangeJob& job) {
   if (!job.has_waves()) return {};
-  return {.tasks = job.waves().tasks(), .segments = job.waves().segments()};
+  const pb::Waves& waves = job.waves();
+  return {.tasks = waves.undealt() ? 1 : waves.tasks(), .segments = waves.segments()};
 }
 
 // The cells of the segments that an order task makes.

@@ -29,7 +29,8 @@ Task<Plan> MakePlan(Fleet fleet, const ShuffleSpec& spec, ShuffleProgress& progr
   Plan plan{.slots = std::move(slots),
             .coding = JobCoding(spec.datasets, spec.mix),
             .reread = spec.reread,
-            .find_document = spec.find_document};
+            .find_document = spec.find_document,
+            .for_export = spec.for_export};
   const bool mixes = !spec.mix.sources().empty();
   const pb::Amount& input = plan.slots.input();
   const uint64_t records =
@@ -79,6 +80,7 @@ void PlanWaves(Fleet fleet, std::span<WorkerSurvey> surveys, Plan& plan) {
     const bool goes_on = begun != surveys.end() && begun->found.waves().order_bytes_each_max() ==
                                                        sized->waves.order_bytes_each_max();
     *plan.job.mutable_waves() = goes_on ? begun->found.waves() : sized->waves;
+    if (!goes_on) plan.job.mutable_waves()->set_undealt(plan.for_export);
     plan.sizing = sized->sizing;
     plan.sizing.order_tasks = plan.job.waves().tasks();
   }

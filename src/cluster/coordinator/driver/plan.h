@@ -24,6 +24,7 @@ struct Plan {
   pb::ExchangeJob job;  // What the workers are told.
   Rereader reread;
   DocumentFinder find_document;
+  bool for_export = false;  // As in ShuffleSpec.
 };
 
 // The format that holds the records of all the job's datasets. Throws as JoinFormats does.

@@ -51,6 +51,9 @@ struct ShuffleSpec {
   std::optional<uint64_t> shards;   // By default it follows from what the epoch turns out to hold.
   bool fits_shard_names = false;    // As in the job's record. Whoever stores the epoch heeds it.
 
+  // Whether a shard should lie on one worker, which can then write it, and not on many for readers.
+  bool for_export = false;
+
   // Asked after the exchange, since the answer may change while that runs. If unset, one copy.
   std::function<Task<CopyGoal>(size_t segments)> copy_goal;
 

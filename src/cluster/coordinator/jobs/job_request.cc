@@ -57,6 +57,7 @@ pb::JobRecord ReadOptions(const nlohmann::json& body) {
   job.set_keep_last(NumberField(body, "keep_last", 1, kKeepLastMax).value_or(0));
   job.set_run(RunField(body).value_or(""));
   job.set_no_spare(FlagField(body, "spare") == false);
+  job.set_for_export(FlagField(body, "for_export") == true);
   MakeJobKey(job.seed(), job.epoch());  // Checks the seed.
   return job;
 }
@@ -145,7 +146,8 @@ Draft ReadBody(const Principal& caller, const nlohmann::json& body) {
                "spare",      "repeat",  "weights",       "size",           "records",
                "max_repeat", "holdout", "holdout_by",    "only_holdout",   "consumed",
                "dry_run",    "exclude", "exclude_parts", "exclude_hashes", "after",
-               "recipe",     "matches", "run",           "new_sources",    "several_sets"});
+               "recipe",     "matches", "run",           "new_sources",    "several_sets",
+               "for_export"});
   const MixRequest mix = ReadMixFields(body);
   if (mix.recipe) return ReadFields(caller, WithFieldsOf(*mix.recipe, body), mix);
   return ReadFields(caller, body, mix);

@@ -402,6 +402,7 @@ Task<ShuffleSpec> SpecOf(CoordinatorContext& coordinator, Record job, JobStart s
                    .mix = job.mix(),
                    .shards = job.default_shards() ? std::nullopt : std::optional(job.shards()),
                    .fits_shard_names = job.fits_shard_names(),
+                   .for_export = job.for_export(),
                    .cells = job.cells(),
                    .attempt = job.attempts(),
                    // An attempt that gave way has left nothing of use.
