@@ -81,6 +81,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--load-only", action="store_true", help="no job; the ratio is of the fullest link's share")
     add("--quick", action="store_true", help="lift the caps at the commit, and time nothing later")
     add("--export", action="store_true", help="the ratio is of load, job and export to a MinIO")
+    add("--one-command", action="store_true", help="with --export: by `shuffle --cluster`")
+    add("--shards", type=int, default=16)
     add("--trainers", type=int, default=0, help="that resume on another epoch during the job")
     add("--kill-driver", type=float, metavar="N", help="the job's coordinator, after N ideals")
     add("--logs", type=Path, help="keep the nodes' logs and each link's bytes a second here")
@@ -94,6 +96,8 @@ def parse_arguments() -> argparse.Namespace:
     args = parser.parse_args()
     if args.export and args.datasets != ["cached-s3"]:
         parser.error("--export needs --datasets cached-s3")
+    if args.one_command and not args.export:
+        parser.error("--one-command needs --export")
     return args
 
 

@@ -31,7 +31,6 @@ from checker.daemon import Daemon
 
 RECORD_BYTES = 300  # The generator's mean.
 PARTS = 4  # Of a stored dataset. Only one of them lies in memory three times over.
-SHARDS = 16
 
 
 @contextmanager
@@ -84,11 +83,17 @@ class Trial:
             url, source = self.bucket.storage.url, f"{self.bucket.storage.root}/in/"
             transfer([f"url={url}/in/{x.name}\nupload-file={x}" for x in folder.iterdir()])
             shutil.rmtree(folder)
-        return data_bytes, timed(partial(add, source, "--cache"))
+        return data_bytes, 0 if args.one_command else timed(partial(add, source, "--cache"))
 
     def commit(self) -> str | None:
         """Returns the job, unless the time runs out."""
-        request = ["data", f"--seed={self.args.seed}", f"--shards={SHARDS}", "--wait", "--json"]
+        request = [
+            "data",
+            f"--seed={self.args.seed}",
+            f"--shards={self.args.shards}",
+            "--wait",
+            "--json",
+        ]
         request += ["--no-spare"] * self.args.export
         try:
             answer = subprocess.check_output(
@@ -102,8 +107,8 @@ class Trial:
 
     def read_back(self, job: str) -> None:
         check = partial(self.cluster.check_shard, self.data, job, str(self.args.seed))
-        with ThreadPoolExecutor(min(SHARDS, 2 * CORES)) as pool:
-            self.data.join_shards(pool.map(check, range(SHARDS)))
+        with ThreadPoolExecutor(min(self.args.shards, 2 * CORES)) as pool:
+            self.data.join_shards(pool.map(check, range(self.args.shards)))
 
     def after_commit(self, job: str, submitted: float) -> Figures:
         """Readers begin at once, so they share the links with the spare copies."""
@@ -122,11 +127,9 @@ class Trial:
             last_byte = time.monotonic() - submitted
             return {"all_copies_seconds": copies.result(), "last_byte_seconds": last_byte}
 
-    def export(self, job: str) -> float:
+    def export(self, *command: object) -> float:
         """Returns its seconds. The objects are checked."""
-        seconds = timed(
-            partial(self.cluster.call, "export", job, f"{self.bucket.storage.root}/out")
-        )
+        seconds = timed(partial(self.cluster.call, *command, f"{self.bucket.storage.root}/out"))
 
         def check(shard: dict[str, Any]) -> dict[str, Any]:
             url = f"{self.bucket.storage.url}/out/{shard['name']}"
@@ -134,7 +137,8 @@ class Trial:
                 return self.data.check_shard(download.stdout, str(self.args.seed))
 
         with ThreadPoolExecutor(CORES) as pool:
-            shards = json.loads(self.cluster.call("manifest", job))["shards"]
+            manifest = [*CURL, f"{self.bucket.storage.url}/out/_manifest.json"]
+            shards = json.loads(subprocess.check_output(manifest))["shards"]
             self.data.join_shards(pool.map(check, shards))
         return seconds
 
@@ -151,7 +155,14 @@ class Trial:
         # A cache of files is read again without a link.
         cache_bytes_each = data_bytes / args.workers if args.dataset == "cached-s3" else 0
         ideal = ideal_seconds(self.wire_bytes(data_bytes), fleet, cache_bytes_each)
+        limit = ideal + 2 * data_bytes / sum(life.speed for life in fleet[: args.workers])
         lab.cap(fleet)
+        if args.one_command:
+            order = [f"--seed={args.seed}", f"--shards={args.shards}"]
+            source = f"{self.bucket.storage.root}/in/"
+            with lab.playing(fleet, None):
+                seconds = self.export("shuffle", source, *order, "--cluster", "-o")
+            return {"times_the_ideal": seconds / limit, "seconds": seconds, "limit_seconds": limit}
         staying = [x for index, x in lab.machines.items() if fleet[index].destroyed == inf]
         pids = [children(machine.node.pid) for machine in staying]
         with (
@@ -169,8 +180,7 @@ class Trial:
         figures |= {"busy_share_of_cores": busy / seconds / CORES, "load_seconds": load_seconds}
         figures["fullest_for_its_link"] = fullest
         if job and args.export:
-            figures["export_seconds"] = self.export(job)
-            limit = ideal + 2 * data_bytes / sum(life.speed for life in fleet[: args.workers])
+            figures["export_seconds"] = self.export("export", job)
             figures["times_the_ideal"] = (
                 load_seconds + seconds + figures["export_seconds"]
             ) / limit
