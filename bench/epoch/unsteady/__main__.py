@@ -69,6 +69,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     add("--queues", nargs="+", choices=network.QUEUES, default=["fair"], help="of the links")
     add("--sizes", choices=["lognormal", "heavy"], default="lognormal", help="heavy: very uneven")
+    add("--corpus", type=Path, help="whose lines replace random bytes; the ideal stays the same")
     add("--record-bytes-max", type=int, default=2_000_000)
     add("--preset", choices=PRESETS, default="full", help="sets the next five defaults")
     add("--workers", type=int)

@@ -46,7 +46,7 @@ class Trial:
     def __init__(self, args: argparse.Namespace) -> None:
         self.args = args
         args.records = int(args.workers * args.mb_each * 1e6 / RECORD_BYTES)
-        self.data = Workload(args, record_bytes_max=args.record_bytes_max)
+        self.data = Workload(args, args.corpus, record_bytes_max=args.record_bytes_max)
         self.bucket = Bucket(network.ROUTER, "benchmark")
         environment = {"PATH": os.environ["PATH"], "HOME": str(args.dir)} | self.bucket.environment
         environment["AWS_EC2_METADATA_DISABLED"] = "true"
