@@ -1,6 +1,7 @@
 """Folders and disks that hang stop only their own work, which says what it waits for."""
 
 import os
+import time
 from pathlib import Path
 
 import pytest
@@ -104,7 +105,12 @@ def test_an_export_ends_while_all_disks_hang(flag, start_cluster, tmp_path):
     try:
         wait_until(lambda: b" hang" in one.attempt("health").stdout, "the disk hangs")
         assert export.poll() is None
-        assert within(130, lambda: export.poll() is not None)  # Its patience is 120 s.
+        deadline = time.monotonic() + 130  # Its patience is 120 s.
+        time.sleep(20)
+        one.workers[0].pause()  # This ends the attempt, and the next must not begin a new patience.
+        time.sleep(7)
+        one.workers[0].resume()
+        assert within(deadline - time.monotonic(), lambda: export.poll() is not None)
         said = export.stderr.read().decode()
         assert "Waiting for the disk of worker-0, which hangs" in said
         assert "worker-0: its disk hangs" in said

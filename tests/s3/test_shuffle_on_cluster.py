@@ -8,7 +8,7 @@ import pyarrow.parquet as pq
 from s3_objects import lines
 from s3_server import KEYS
 
-from harness import assert_output, wait_until, write_records
+from harness import Team, assert_output, wait_until, write_records
 
 RECORDS = lines(3000)
 
@@ -83,6 +83,21 @@ def test_it_sends_what_the_workers_cannot_read(start_cluster, bucket, tmp_path):
     for name in "ab":
         assert_output(tmp_path / name, RECORDS, 1)
     assert not holdings(cluster)
+
+
+def test_a_team_writes_only_under_its_roots(s3_cluster, tmp_path):
+    (tmp_path / "root").mkdir()
+    token = s3_cluster.json("team", "add", "ours", "--root", tmp_path / "root")["token"]
+    team = Team(s3_cluster, "ours", token)
+    shuffle = ["shuffle", write_records(tmp_path / "a.txt", RECORDS), "--cluster", "--seed=1", "-o"]
+    team.run(*shuffle, tmp_path / "root" / "out")
+    assert_output(tmp_path / "root" / "out", RECORDS, 1)
+    errors = team.fail(*shuffle, tmp_path / "out")
+    assert "root" in errors.splitlines()[-1]
+    assert not (tmp_path / "out").exists()
+    for words in errors.splitlines()[0].partition("To give up: ")[2].split("; "):
+        team.run(*words.split()[1:])
+    assert not holdings(s3_cluster)
 
 
 def test_a_second_run_goes_on_with_the_seed_that_was_drawn(s3_cluster, proxy, bucket, tmp_path):

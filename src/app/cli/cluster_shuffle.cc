@@ -112,11 +112,11 @@ class ClusterShuffle {
   LocalShuffleResult Shuffle(bool seed_is_drawn) {
     seed_is_drawn_ = seed_is_drawn;
     folder_ = LookAtOutput(path_, options_);
-    if (folder_ == Folder::kFinished && ReadManifest(path_).seed != options_.seed &&
-        !(seed_is_drawn && holdings_.HasJobs())) {
-      throw Occupied(path_, "another manifest");
-    }
     try {
+      if (folder_ == Folder::kFinished && ReadManifest(path_).seed != options_.seed &&
+          !(seed_is_drawn && holdings_.HasJobs())) {
+        throw Occupied(path_, "another manifest");
+      }
       MakeRoom();
       LoadWhereItFits();
       const Json job = RunJob();
@@ -130,7 +130,12 @@ class ClusterShuffle {
       CleanUpAfter(error);
       throw;
     }
-    holdings_.RemoveDatasetsBut({});
+    try {
+      holdings_.RemoveDatasetsBut({});
+    } catch (const Error& error) {
+      throw Error(error.kind(), "{} is whole, but its data may still be on the cluster: {}", path_,
+                  error.what());
+    }
     return result_;
   }
 
