@@ -95,6 +95,8 @@ To understand the design, read the first entry of each group, in this order.
 | entry | what it found |
 |---|---|
 | [loading](loading.md) | The client carries a load's state and sends each byte once. |
+| [quicker-loads](quicker-loads.md) | One large file left all cores but one idle, and small files spent their time on threads and names. |
+| [shares-of-a-load](shares-of-a-load.md) | Reading need not show a slow link, so workers test their links before a cache is dealt out. |
 | [formats](formats.md) | Every format cuts records in place, with one copy and one scan. |
 | [input-rules](input-rules.md) | Guesses about inputs are one table of named rules, and none can reach a repair. |
 | [text-checks](text-checks.md) | Which text is refused, and how the guessing grew too far. |

@@ -2,6 +2,7 @@
 
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_key_requests.pb.h"
+#include "cluster/protocol/load_link_requests.pb.h"
 #include "cluster/protocol/load_proofs.h"
 #include "cluster/protocol/worker_state.h"
 #include "cluster/store/remote_blobs.h"
@@ -143,6 +144,17 @@ TEST_F(LoadServiceTest, AWorkerFetchesOnlyFromAnAddressThatACoordinatorSigned) {
   }
   source.set_signature(proofs.Address(peer("a")));
   EXPECT_EQ(Ask("b", request), proofs.Copy(request.blob(), WorkerId(peer("b").id()), state("b")));
+}
+
+TEST_F(LoadServiceTest, AWorkerTestsItsLinksOnlyToSignedAddressesAndGivesClientsNoFiller) {
+  pb::TestLinks request;
+  request.set_upload(kUpload);
+  EXPECT_THAT(Ask("b", request), testing::HasSubstr("1 to 12 peers"));
+  *request.add_peers()->mutable_peer() = peer("a");
+  EXPECT_THAT(Ask("b", request), testing::HasSubstr("no coordinator gave out this address"));
+  request.set_upload(kUpload + 1);
+  EXPECT_THAT(Ask("b", request), testing::HasSubstr("does not allow"));
+  EXPECT_THAT(Ask("b", pb::SendFiller()), testing::HasSubstr("does not allow"));
 }
 
 TEST_F(LoadServiceTest, ExactlyOneSliceFindsARepeatedKey) {
