@@ -89,7 +89,7 @@ Task<> Safekeeper::Run() {
   while (true) {
     co_await fleet_.host.Sleep(kHeartbeatInterval);
     if (holders_.empty()) continue;
-    losses_recur_ = LossesPileUp(roster) && getenv("XK");
+    losses_recur_ = LossesPileUp(roster);
     copier_.set_bytes_lost(bytes_unfinished_);
     for (auto& [id, holder] : holders_) {
       const Member& source = *roster.Find(id);

@@ -262,7 +262,6 @@ Task<Mended> MendFor(const std::set<WorkerId>& drains, CoordinatorContext& coord
   for (size_t level = 0; level < kLevels; ++level) {
     if (plan.to_mend[level] > 0) co_await mender.TakeOn(level);
   }
-  coordinator.host.Log("dbg_begin", "{} {} {} {}", plan.to_mend[0], plan.to_mend[1], plan.to_mend[2], plan.to_save.size());
   bool makes_way = must_list();
   co_await mender.Raise([&](size_t level) {
     makes_way |= rivals.wait_before(mender.UrgencyAt(level));
@@ -272,8 +271,6 @@ Task<Mended> MendFor(const std::set<WorkerId>& drains, CoordinatorContext& coord
   if (mender.level() < kLevels) mended.put_off = mender.UrgencyAt(mender.level());
   // A document may take long to reach a slow worker. The next look finds these copies anyway.
   if (mender.level() == 0 && batch.called_off() && !plan.document_is_leaving) co_return mended;
-  coordinator.host.Log("dbg_end", "level {} off {} made {}", mender.level(), batch.called_off(), mender.copies_made());
-  if (getenv("XD") && batch.called_off() && sight.survey.losses_pile_up() && plan.to_save.empty() && !mender.has_rescued() && mended.put_off) co_return mended;
   HolderChanges changes = co_await mender.Changes();
   for (const std::string& document : plan.to_save) {
     if (can_save) changes[document];

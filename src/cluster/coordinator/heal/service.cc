@@ -255,20 +255,13 @@ class Rounds {
   Task<> FollowHolders() {
     const FleetState before = std::exchange(holders_state_, StateOfFleet());
     if (before == holders_state_) co_return;
-    for (const auto& [id, now] : holders_state_.workers) {
-      if (now != before.Of(id)) host_->Log("dbg_change", "{} live {} graces {}", roster_->Find(id)->name(), now.live, now.graces_over);
-    }
     agenda_->Reconsider([&](Holding holding, const Finding& finding) {
       std::set<WorkerId> changed;
       const auto note = [&](WorkerId worker) {
-        if (getenv("XG") && !before.Of(worker).live && !holders_state_.Of(worker).live && finding.is_busy() && finding.left.copies_away == 0) return;
         if (before.Of(worker) != holders_state_.Of(worker)) changed.insert(worker);
       };
       std::ranges::for_each(std::views::keys(finding.stored_bytes), note);
       std::ranges::for_each(healer_.stock.Of(holding.owner).workers, note);
-      if (getenv("XH") && finding.is_busy()) {
-        for (const auto& [id, was] : before.workers) if (was.live && !holders_state_.Of(id).live) changed.insert(id);
-      }
       return changed.size();
     });
   }

@@ -17,7 +17,6 @@
 namespace eshuf {
 namespace {
 
-int X(const char* n) { const char* v = getenv(n); return v ? atoi(v) : 0; }
 constexpr size_t kWidthMax = 8192;
 constexpr size_t kStepsAtATime = 512;
 constexpr size_t kHostsForEachTrickle = 32;
@@ -52,7 +51,6 @@ size_t SendsAtOnce(const Member& worker, Urgency urgency) {
       urgency <= Urgency::kDataset ? kUrgentCopiesForEachLink : kCopiesForEachLink;
   const uint64_t for_link = std::clamp<uint64_t>(
       worker.heartbeat.memory_bytes() / kMemoryForEachCopy, kCopiesForEachLink, most);
-  if (X("XS")) return X("XS");
   return std::max<size_t>(2, for_link / std::max(worker.heartbeat.link_users(), 1U));
 }
 
@@ -93,7 +91,7 @@ class Copier::Passage {
     const bool is_last_copy = urgency <= Urgency::kLeavingSegment;
     std::multiset<Urgency>& last_copies = gate_->last_copies;
     const auto has_room = [&] {
-      if (!is_last_copy) return (last_copies.empty() || (gate_->receives && X("XB"))) && gate_->running < gate_->limit;
+      if (!is_last_copy) return last_copies.empty() && gate_->running < gate_->limit;
       return std::cmp_less(std::distance(last_copies.begin(), last_copies.upper_bound(urgency)),
                            gate_->limit);
     };
@@ -221,17 +219,8 @@ const Member* Copier::ChooseDestination(Cargo cargo, std::span<const WorkerId> a
     return urgency != Urgency::kCommit && urgency <= Urgency::kLastCopy &&
            receiving_[worker.id()].load >= SendsAtOnce(worker, urgency);
   };
-  const bool rescue = urgency != Urgency::kCommit && urgency <= Urgency::kDrain && LossesPileUp(roster);
-  if (rescue && X("XA")) set_size = 0;
-  double mean = 1e-12;
-  double least = 1;
-  for (const Member* one : roster.Usable()) least = std::min(least, roster.disks().Fullness(one->id()));
-  mean -= least;
-  for (const Member* one : roster.Usable()) mean += roster.disks().Fullness(one->id()) / roster.Usable().size();
   const auto bid = [&](const Member& worker) -> std::optional<Bid> {
     if (tried.contains(worker.id()) || !HasRoom(worker, cargo, urgency)) return std::nullopt;
-    if (rescue && X("XC")) return Bid{.is_late = worker.late != Late::kNothing || !worker.live || fleet_.host.Now() < receiving_[worker.id()].slow_until,
-      .load = static_cast<int64_t>(100 * receiving_[worker.id()].load + 100 * X("XC") * (roster.disks().Fullness(worker.id()) - least) / mean)};
     return Bid{.is_late = worker.late != Late::kNothing || !worker.live ||
                           has_enough(worker.id()) || is_busy(worker) ||
                           fleet_.host.Now() < receiving_[worker.id()].slow_until,
@@ -285,8 +274,7 @@ Task<> Copier::ThrowIfItStalls(const Order& order) {
   if (order.urgency == Urgency::kCommit) return ThrowIfItDawdles(order);
   Task<> missed = Race(fleet_.host, ThrowOnceMissed(fleet_, *fleet_.roster.Find(order.source())),
                        ThrowOnceMissed(fleet_, *order.destination));
-  if (X("XE")) return Race(fleet_.host, order.patience == 0 ? std::move(missed) : Race(fleet_.host, ThrowIfOutrun(order), std::move(missed)), Race(fleet_.host, ThrowOnceProbablyGone(fleet_, *fleet_.roster.Find(order.source())), ThrowOnceProbablyGone(fleet_, *order.destination)));
-  if (order.patience == 0 || X("XP")) return missed;
+  if (order.patience == 0) return missed;
   return Race(fleet_.host, ThrowIfOutrun(order), std::move(missed));
 }
 
@@ -338,7 +326,6 @@ Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency 
   receiving_[destination->id()].bytes_given += cargo.bytes;
   // Twice as many, so that a source is seldom idle for want of a destination.
   receiving_[destination->id()].limit = 2 * SendsAtOnce(*destination, urgency);
-  receiving_[destination->id()].receives = true;
   Passage& in = order->passages.emplace_back(receiving_[destination->id()]);
   const Instant slow_until = receiving_[destination->id()].slow_until;
   co_await in.Enter(urgency);
@@ -381,7 +368,6 @@ Task<bool> Copier::Carry(std::unique_ptr<Order> order) {
   order->passages.clear();
   if (copied.Is(ErrorKind::kExhausted)) roster.disks().NoteFull(destination.id());
   if (copied.Is(ErrorKind::kUnavailable)) roster.Doubt(destination.id());
-  if (!copied.ok()) fleet_.host.Log("dbg_fail", "{} -> {}: {}", roster.Find(order->source())->name(), destination.name(), copied.error().what());
   if (!copied.ok()) co_return false;
   bytes_copied_ += order->bytes;
   time_taken_ += fleet_.host.Now() - began;

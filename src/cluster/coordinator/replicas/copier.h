@@ -137,7 +137,6 @@ class Copier {
   struct Gate {
     size_t limit = SIZE_MAX;
     size_t running = 0;
-    bool receives = false;
     std::multiset<Urgency> last_copies;   // Among those that run.
     size_t load = 0;                      // Running or waiting.
     uint64_t bytes_given = 0;             // To a receiver, so far.
