@@ -5,11 +5,14 @@
 #include <nlohmann/json.hpp>
 #include <set>
 #include <string>
+#include <utility>
 
+#include "cluster/client/load/upload.h"
 #include "runtime/base/bytes.h"
 #include "sim/beds.h"
 #include "sim/departures.h"
 #include "sim/script.h"
+#include "sim/source_files.h"
 
 namespace eshuf::sim {
 namespace {
@@ -25,7 +28,7 @@ ClusterPlan SlowLinks() {
                                      .cached = true}};
 }
 
-// A job that cannot end for a while, since the holders of its only block are paused.
+// A job that cannot end for a while, since the holders of its only stored block are paused.
 class HeldJob {
  public:
   HeldJob(Cluster& cluster, ApiClient& api) : cluster_(&cluster), api_(&api) {}
@@ -34,7 +37,11 @@ class HeldJob {
   Task<> Begin() {
     co_await AddDataset(*api_, "data", 300'000, 1);
     paused_ = PlacesOf(*cluster_, kBlocks).begin()->second;
-    const nlohmann::json request{{"datasets", {"data"}}, {"seed", "1"}, {"repeat", {80}}};
+    const Inputs inputs = ListInputs(source_.parts().front(), "lines");
+    AddOptions options{.dataset = "cache", .cache = true};
+    co_await AddFiles(*api_, std::move(options), inputs, /*in_place=*/false);
+    const nlohmann::json request{
+        {"datasets", {"data", "cache"}}, {"seed", "1"}, {"repeat", {80, 1}}};
     id_ = (co_await api_->Post("/v1/jobs", request)).at("job");
     for (size_t machine = 0; paused_.contains(machine) || SegmentsOn(machine).empty();) {
       co_await api_->host().Sleep(1ms);
@@ -84,6 +91,8 @@ class HeldJob {
  private:
   Cluster* cluster_;
   ApiClient* api_;
+  Records cached_ = IncompressibleRecords(10'000);
+  SourceFiles source_{cached_, 1, 1};
   std::string id_;
   std::set<size_t> paused_;
   size_t finisher_ = 0;

@@ -12,8 +12,12 @@
 
 namespace eshuf {
 
-Safekeeper::Safekeeper(Fleet fleet, uint64_t epoch_bytes, CopyMade copy_made)
-    : fleet_(fleet), bytes_unfinished_(epoch_bytes), copy_made_(std::move(copy_made)) {
+Safekeeper::Safekeeper(Fleet fleet, uint64_t epoch_bytes, bool guards_against_losses,
+                       CopyMade copy_made)
+    : fleet_(fleet),
+      bytes_unfinished_(epoch_bytes),
+      guards_against_losses_(guards_against_losses),
+      copy_made_(std::move(copy_made)) {
   tasks_.Spawn(Run());
 }
 
@@ -89,7 +93,7 @@ Task<> Safekeeper::Run() {
   while (true) {
     co_await fleet_.host.Sleep(kHeartbeatInterval);
     if (holders_.empty()) continue;
-    losses_recur_ = LossesPileUp(roster);
+    losses_recur_ = guards_against_losses_ && LossesPileUp(roster);
     copier_.set_bytes_lost(bytes_unfinished_);
     for (auto& [id, holder] : holders_) {
       const Member& source = *roster.Find(id);

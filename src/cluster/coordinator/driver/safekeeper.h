@@ -27,8 +27,9 @@ using CopyMade = std::function<void(const pb::Segment&, WorkerId holder)>;
 
 class Safekeeper {
  public:
-  // The copies leave room on the disks for what is unfinished of `epoch_bytes`.
-  Safekeeper(Fleet fleet, uint64_t epoch_bytes, CopyMade copy_made);
+  // The copies leave room on the disks for what is unfinished of `epoch_bytes`. Without
+  // `guards_against_losses`, only draining workers' segments are copied.
+  Safekeeper(Fleet fleet, uint64_t epoch_bytes, bool guards_against_losses, CopyMade copy_made);
 
   // The segment takes the place of those that it overlaps.
   void NoteMade(const pb::Segment& segment);
@@ -63,6 +64,7 @@ class Safekeeper {
 
   Fleet fleet_;
   uint64_t bytes_unfinished_;
+  bool guards_against_losses_;
   CopyMade copy_made_;
   bool losses_recur_ = false;
   std::map<CellRange, std::shared_ptr<Finished>> finished_;

@@ -67,6 +67,11 @@ struct ShuffleSpec {
   // workers turn the earlier one away.
   uint32_t attempt = 0;
 
+  // Whether finished segments get a second copy once losses recur. A job on stored datasets alone
+  // commits only once those are healed, which takes three times as long as making its lost segments
+  // again. So its copies would only take the links from the healer.
+  bool guards_against_losses = false;
+
   // Whether an earlier driver may have left work with the workers.
   bool resumed = false;
 

@@ -47,8 +47,11 @@ Task<> RelieveHealer(Host& host, MetaStore& meta, const Roster& roster) {
   if (!offer) co_return;
   const uint64_t heard = ParseWholeNumber(offer->value).value_or(0);
   // A new healer must look at everything, which a worker that has just come or gone is not worth.
-  if (roster.MachinesHeard() > heard && 2 * heard >= roster.Machines())
-    co_await host.Sleep(kClaimPause);
+  // While machines come and go, each coordinator is often a moment ahead of the others.
+  const Instant until = host.Now() + (2 * heard >= roster.Machines() ? kClaimPause : 0s);
+  while (roster.MachinesHeard() > heard && host.Now() < until) {
+    co_await host.Sleep(kHeartbeatInterval);
+  }
   if (roster.MachinesHeard() <= heard) co_return;
   MetaTransaction take{.conditions = {{kOfferKey, offer->revision}}, .deletes = {kOfferKey}};
   co_await meta.Commit(std::move(take));

@@ -411,6 +411,9 @@ Task<ShuffleSpec> SpecOf(CoordinatorContext& coordinator, Record job, JobStart s
   if (job.state() == Record::COMMITTED && IsWorthCounting(spec.mix)) spec.records = job.records();
   spec.long_lists = co_await GetLists(coordinator.host, coordinator.catalog.meta, job);
   if (start.inputs.empty()) start.inputs = co_await DatasetsOf(coordinator, job);
+  spec.guards_against_losses = std::ranges::any_of(start.inputs, [](const StoredDataset& one) {
+    return one->contents().cached() || one->contents().in_place();
+  });
   for (const Record::Input& input : job.datasets()) spec.names.push_back(input.name());
   spec.datasets.resize(job.datasets_size());
   co_await ForEach(coordinator.host, spec.datasets.size(), kInputsAtOnce, [&](size_t index) {

@@ -315,6 +315,7 @@ Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency 
 
   pb::CopyBlob& request = order->request;
   request.set_slack_ms(TimeForStalls(fleet_) / 2ms);
+  request.set_yields(is_spare && fleet_.is_for_job);
   *request.mutable_blob() = cargo.blobs.front();
   request.mutable_more()->Add(cargo.blobs.begin() + 1, cargo.blobs.end());
   for (const WorkerId source : sources) {

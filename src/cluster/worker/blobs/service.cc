@@ -9,6 +9,7 @@
 #include "cluster/protocol/blobs.pb.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_blocks.h"
+#include "cluster/protocol/timing.h"
 #include "cluster/store/remote_blobs.h"
 #include "cluster/worker/services.h"
 #include "runtime/base/counted.h"
@@ -132,6 +133,10 @@ class BlobService {
     const std::vector<pb::Peer> sources(request.sources().begin(), request.sources().end());
     Instant shown = worker_->host.Now();
     const Progress moved = [&](uint64_t) { return ShowLife(worker_->host, caller.channel, shown); };
+    while (request.yields() && worker_->coordinators.RescuesGoOn()) {
+      co_await worker_->host.Sleep(kHeartbeatInterval);
+      co_await moved(0);
+    }
     for (int index = 0; index <= request.more_size(); ++index) {
       const pb::Blob& blob = index == 0 ? request.blob() : request.more(index - 1);
       co_await moved(0);
