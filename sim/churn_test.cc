@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <iterator>
 #include <nlohmann/json.hpp>
 #include <string>
 
@@ -107,6 +108,34 @@ ClusterPlan SlowLinks() {
 
 TEST(Churn, ADrainEndsWhileOtherEpochsLackTheirSpares) {
   EXPECT_EQ(Play(1, SlowLinks(), DrainBesideLargeJobs).violation, "");
+}
+
+size_t CopiesFromMachine(const Cluster& cluster, size_t first) {
+  size_t copies = 0;
+  for (const auto& [path, machines] : PlacesOf(cluster, kBlocks)) {
+    copies += std::distance(machines.lower_bound(first), machines.end());
+  }
+  return copies;
+}
+
+Task<> GrowBesideLargeJobs(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 24'000'000, 200);
+  TaskGroup runs(cluster.client);
+  for (const char* run : {"a", "b", "c"}) runs.Spawn(ShuffleForEver(api, run));
+  co_await cluster.client.Sleep(3s);
+  const size_t before = cluster.machines.size();
+  for (size_t added = 0; added < before / 2; ++added) cluster.AddMachine();
+  co_await cluster.client.Sleep(30s);
+  EXPECT_EQ(CopiesFromMachine(cluster, before), 0);
+  runs.Cancel();
+  for (int waits = 0; waits < 60 && CopiesFromMachine(cluster, before) < 100; ++waits) {
+    co_await cluster.client.Sleep(10s);
+  }
+  EXPECT_GE(CopiesFromMachine(cluster, before), 100);
+}
+
+TEST(Churn, EveningOutWaitsForLargeJobs) {
+  EXPECT_EQ(Play(1, SlowLinks(), GrowBesideLargeJobs).violation, "");
 }
 
 constexpr uint64_t kEpochBytes = 24'000'000;

@@ -312,6 +312,24 @@ Task<> LowerTheMemoryDuringAJob(Cluster& cluster, ApiClient& api) {
 
 TEST(JobsEnd, AJobGoesOnWithLessMemory) { PlaySeeds(2, LargeWorkers(), LowerTheMemoryDuringAJob); }
 
+Task<> HangHalfOfTheDisks(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 2'000'000, 200);
+  for (size_t machine = 0; machine < 5; ++machine) ++WorkerOn(cluster, machine).disk.hangs;
+  const std::string job = co_await Submit(api, "1");
+  co_await api.host().Sleep(20s);
+  for (int look = 0; look < 20; ++look) {
+    const nlohmann::json status = co_await api.Get("/v1/jobs/" + job);
+    EXPECT_NE(status.value("waiting_for", ""), "") << status;
+    co_await api.host().Sleep(1s);
+  }
+  for (size_t machine = 0; machine < 5; ++machine) --WorkerOn(cluster, machine).disk.hangs;
+  EXPECT_EQ(co_await EndOf(api, job), "committed");
+}
+
+TEST(JobsEnd, AJobSaysWhatItWaitsForWhileHalfOfTheDisksHang) {
+  PlaySeeds(2, {.machines = 10}, HangHalfOfTheDisks);
+}
+
 // The small worker has a copy of every block.
 Task<> ShuffleLongRecordsBesideASmallWorker(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 36'000'000, 9, 4'000'000);

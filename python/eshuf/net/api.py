@@ -8,13 +8,14 @@ import uuid
 from collections.abc import Iterator
 
 from eshuf.errors import NotFoundError, QuotaError, RefusedError, UnavailableError
-from eshuf.net.connections import UnheardError, request
+from eshuf.net.connections import UnheardError, accepts_connections, request
 
 _TIMEOUT_SECONDS_MIN = 1.0
 _TIMEOUT_SECONDS_MAX = 60.0
 _PAUSE_SECONDS_MAX = 1.0
 _REBUILDING_PAUSE_SECONDS = 0.25
 _SILENT_SECONDS = 10.0
+_CONNECT_SECONDS = 0.3
 _REFUSALS = {404: NotFoundError, 429: QuotaError}
 
 
@@ -62,6 +63,7 @@ class Api:
         self._token = token.strip()
         self._urls = _addresses_in(urls, "http")
         self._silent_until: dict[str, float] = {}
+        self._has_chosen = len(self._urls) == 1
         if not self._urls:
             raise ValueError(f"{urls!r} names no coordinator")
         random.SystemRandom().shuffle(self._urls)
@@ -80,6 +82,7 @@ class Api:
         patience = patience or Patience(self.patience_seconds)
         request_id, number = uuid.uuid4().hex, 1
         for timeout_seconds in patience.attempts():
+            self._choose_first(patience.limit(timeout_seconds))
             for url in self._worth_asking():
                 if method != "GET":  # The coordinator then makes the earlier attempts void.
                     headers["Eshuf-Attempt"] = f"{request_id}/{number}"
@@ -91,6 +94,20 @@ class Api:
                     # Making an attempt void takes a write to etcd, and every rank may be calling.
                     number += not isinstance(error, UnheardError)
         raise patience.give_up(failure)
+
+    def _choose_first(self, timeout: float) -> None:
+        """Puts a ready coordinator first. A machine that has vanished refuses nothing, and would
+        cost the first call its whole timeout. A coordinator that has just restarted holds calls."""
+        if self._has_chosen:
+            return
+        self._has_chosen = True
+        for url in filter(lambda one: accepts_connections(one, _CONNECT_SECONDS), self._urls):
+            try:
+                if request(url + "/readyz", timeout, {}).status == 200:
+                    self._urls = list(dict.fromkeys([url, *self._urls]))
+                    return
+            except UnavailableError:
+                self._silent_until[url] = time.monotonic() + _SILENT_SECONDS
 
     def _worth_asking(self) -> list[str]:
         """One that gave no answer is left alone for a while, or each 503 would lead to it again."""

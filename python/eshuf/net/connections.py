@@ -135,6 +135,17 @@ def request(
         return answer
 
 
+def accepts_connections(url: str, timeout_seconds: float) -> bool:
+    """The machine's kernel answers this, however busy the server is."""
+    parts = urllib.parse.urlsplit(url)
+    try:
+        address = parts.hostname, parts.port or (443 if parts.scheme == "https" else 80)
+        socket.create_connection(address, timeout_seconds).close()
+    except (OSError, ValueError):
+        return False
+    return True
+
+
 def _connect(scheme: str, address: str, timeout_seconds: float) -> http.client.HTTPConnection:
     connection: http.client.HTTPConnection
     try:

@@ -83,6 +83,7 @@ struct ShuffleProgress {
   std::string phase = "planning";           // Then "partitioning", "exchanging" and "committing".
   double fraction = 0;                      // Of the whole job.
   std::string waiting_for;                  // Why nothing moves, if that is known.
+  std::string likely_cause;                 // Of a standstill for which no step has named one.
   bool ending = false;                      // The write that ends the job has begun.
   std::optional<pb::AwaitedInput> awaited;  // Once the shuffle has been given up for want of it.
 

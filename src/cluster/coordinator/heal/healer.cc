@@ -285,6 +285,7 @@ Task<bool> HasSurplusInUse(Catalog& catalog, const Sight& sight, const HealingPl
 Task<> RearrangeAndDelete(Healer& healer, Holding holding, Finding& finding) {
   CoordinatorContext& coordinator = healer.coordinator;
   Moves moves = std::exchange(finding.moves, Moves::kNone);
+  if (healer.EveningOutWaits()) moves = Moves::kNone;
   const bool vacates = std::exchange(finding.vacates, false);
   if (auto workers = std::exchange(finding.only_strays_on, {});
       !workers.empty() && moves == Moves::kNone && !vacates) {
@@ -305,13 +306,16 @@ Task<> RearrangeAndDelete(Healer& healer, Holding holding, Finding& finding) {
                      (is_read || healer.agenda.AnyOf(SourcesOf(sight), lacks_copies));
   uint64_t moved = 0;
   if (!leans && (must_move || MustRearrange(healer, finding, plan))) {
-    Rearrangement wanted{moves, MustRegroup(healer, finding, plan), vacates, fleet_has_changed};
-    const bool regroups = wanted.regroups;
+    const bool regroups = MustRegroup(healer, finding, plan);
+    const auto must_stop = [&] {
+      return fleet_has_changed() || (moves != Moves::kNone && !vacates && healer.EveningOutWaits());
+    };
+    Rearrangement wanted{moves, regroups, vacates, must_stop};
     if (regroups && moves == Moves::kNone) (void)Weigh(healer);
     moved =
         co_await Rearrange(coordinator, healer.copier, sight, healer.balance, std::move(wanted));
     if (regroups) healer.regrouped_at = coordinator.host.Now();
-    if (regroups && moved == 0 && !fleet_has_changed()) finding.regrouped_in = healer.fleet_changes;
+    if (regroups && moved == 0 && !must_stop()) finding.regrouped_in = healer.fleet_changes;
     healer.copies_moved += moved;
     if (moved > 0) coordinator.host.Log("evened_out", "{}: {}", IdText(holding.owner), moved);
   }
@@ -369,14 +373,16 @@ Task<> Healer::EvenOut() {
   for (const Moves moves : {Moves::kWithinSets, Moves::kAllButHomes, Moves::kAll}) {
     do {
       std::optional<bool> uneven;
-      while (!(uneven = Weigh(*this))) co_await coordinator.host.Sleep(kPassPause);
+      while (!(uneven = Weigh(*this)) || (*uneven && EveningOutWaits())) {
+        co_await coordinator.host.Sleep(kPassPause);
+      }
       if (!*uneven && !is_moving) co_return;
       const uint64_t before = copies_moved;
       BeginPass(*this, moves);
       do {
         co_await coordinator.host.Sleep(kPassPause);
       } while (agenda.tidyings_due() > 0);
-      is_moving = copies_moved != before;
+      is_moving = copies_moved != before || (*uneven && EveningOutWaits());
     } while (is_moving);
   }
 }

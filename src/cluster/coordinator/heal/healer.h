@@ -37,6 +37,9 @@ struct Healer {
   // Gives each worker its fair share, in passes until one moves nothing.
   Task<> EvenOut();
 
+  // Only disks that are filling up unevenly are worth slowing a large job for.
+  [[nodiscard]] bool EveningOutWaits() const { return large_jobs_running && !balance.IsLopsided(); }
+
   // Tells whether the workers have changed since this call.
   [[nodiscard]] std::function<bool()> WatchFleet() const;
 
@@ -50,6 +53,7 @@ struct Healer {
   std::set<Holding> rereading;
   Retry gathering;
   bool jobs_running = false;
+  bool large_jobs_running = false;
   bool may_regroup = false;
   Instant regrouped_at = coordinator.host.Now();  // When the last pass ended.
   uint64_t fleet_changes = 0;                     // That the agenda has been told of.

@@ -109,7 +109,7 @@ Task<uint64_t> Rearrange(CoordinatorContext& coordinator, Copier& copier, const 
   Mover mover{.roster = coordinator.fleet.roster,
               .copier = copier,
               .urgency = wanted.vacates ? Urgency::kMakingRoom : Urgency::kEvening,
-              .batch = {coordinator.host, std::move(wanted.fleet_has_changed)}};
+              .batch = {coordinator.host, std::move(wanted.must_stop)}};
   std::deque<std::pair<size_t, Balance::Move>> proposed;
   std::deque<std::pair<size_t, std::vector<WorkerId>>> surplus;
   // Where a blob cannot move, a larger one is not tried. The next pass tries again if any has

@@ -15,8 +15,8 @@ namespace eshuf {
 struct Rearrangement {
   Moves moves = Moves::kNone;
   bool regroups = false;
-  bool vacates = false;  // See Balance::WantRoom. Then nothing else moves.
-  std::function<bool()> fleet_has_changed;
+  bool vacates = false;             // See Balance::WantRoom. Then nothing else moves.
+  std::function<bool()> must_stop;  // No more moves then begin.
 };
 
 // Lists no more copies than are wanted, spreads over the racks those that share one, and moves some

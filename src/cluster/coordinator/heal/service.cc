@@ -152,6 +152,7 @@ class Rounds {
   }
 
   void NoteLargeJobs(bool running) {
+    healer_.large_jobs_running = running;
     healer_.copier.SetLargeJobsRunning(running);
     if (running) quiet_from_ = host_->Now() + kQuietAfter;
     const bool is_overdue =

@@ -1,8 +1,11 @@
 #include "cluster/coordinator/jobs/job_run.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <functional>
 #include <memory>
+#include <ranges>
 #include <utility>
 
 #include "cluster/coordinator/catalog/job_rights.h"
@@ -25,6 +28,7 @@
 #include "records/files/posix_files.h"
 #include "records/format/manifest.h"
 #include "records/order/mixture.h"
+#include "runtime/base/counted.h"
 
 namespace eshuf {
 namespace {
@@ -127,6 +131,19 @@ void ReplaceEstimates(const PackedEpoch& epoch, uint64_t coded_bytes, Record& jo
   }
 }
 
+// Empty if none does. A job that still moves does without a few, and only creeps among many.
+std::string DisksThatHang(const Roster& roster, bool job_moves) {
+  constexpr size_t kNamedMax = 5;
+  std::vector<std::string_view> names;
+  for (const auto& [name, worker] : roster.ByName()) {
+    if (worker->live && worker->heartbeat.disk_stalls()) names.emplace_back(worker->name());
+  }
+  if (names.empty() || (job_moves && 4 * names.size() < roster.MachinesHeard())) return "";
+  return fmt::format(
+      "disks that hang: {}{}", fmt::join(names | std::views::take(kNamedMax), ", "),
+      names.size() > kNamedMax ? fmt::format(" and {} more", names.size() - kNamedMax) : "");
+}
+
 class JobDriver {
  public:
   JobDriver(CoordinatorContext& coordinator, const Presence& presence, StoredJob job,
@@ -140,7 +157,8 @@ class JobDriver {
         began_(host_->Now()) {}
 
   Task<std::optional<StoredJob>> Run(JobStart start) {
-    const Result<> committed = co_await Try(ShuffleAndCommit(std::move(start)));
+    const Result<> committed =
+        co_await Try(Race(*host_, ShuffleAndCommit(std::move(start)), ExplainStandstills()));
     // After a conflict the job stays as it is, for the next driver. A worker may know of one.
     if (committed.ok() || committed.Is(ErrorKind::kConflict)) co_return stored_;
     const std::string cause =
@@ -187,6 +205,19 @@ class JobDriver {
       co_await host_->Sleep(kPauseBeforeRetry);
       // No job fails for an outage of the metadata store, however long.
       if (!(co_await Try(coordinator_->catalog.Ping())).ok()) began = host_->Now();
+    }
+  }
+
+  // It ends only by being cancelled.
+  Task<> ExplainStandstills() {
+    while (true) {
+      const double fraction = progress_->fraction;
+      co_await host_->Sleep(kDeadAfter);
+      const bool moves = progress_->fraction != fraction;
+      progress_->likely_cause = DisksThatHang(coordinator_->fleet.roster, moves);
+      if (progress_->likely_cause.empty() && !moves && counts_copies_ > 0) {
+        progress_->likely_cause = "the copies of its datasets to be counted and made up";
+      }
     }
   }
 
@@ -242,6 +273,7 @@ class JobDriver {
   // Waits, however long, while too few machines take data.
   Task<CopyGoal> JudgeCopies(std::vector<StoredDataset> inputs, size_t segments) {
     const Roster& roster = coordinator_->fleet.roster;
+    const Counted counting(counts_copies_);
     for (;; inputs.clear()) {
       const uint64_t generation = roster.generation();
       const CopyGoal goal = co_await CopiesBeforeCommit(*coordinator_, job_, inputs, segments);
@@ -388,7 +420,8 @@ class JobDriver {
   Instant began_;
   Duration index_patience_ = 2 * kDeadAfter;  // It grows once there is work to lose.
   Judgement judged_;
-  uint64_t exchanged_in_ = 0;  // The roster's generation when the last segment had been made.
+  uint64_t counts_copies_ = 0;  // 1 during JudgeCopies.
+  uint64_t exchanged_in_ = 0;   // The roster's generation when the last segment had been made.
   Instant lacked_machines_at_ = began_;  // That wait uses up no patience.
 };
 
