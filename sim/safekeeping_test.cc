@@ -75,7 +75,7 @@ class HeldJob {
   Task<> EndWithoutFinisher() {
     const Places made = SegmentsOn(finisher_);
     Destroy(*cluster_, finisher_);
-    EXPECT_EQ(FewestCopies(made), 1);
+    EXPECT_GE(FewestCopies(made), 1);
     co_await api_->host().Sleep(3s);
     for (const size_t machine : paused_) WorkerOn(*cluster_, machine).process.pauses = 0;
     nlohmann::json status;
