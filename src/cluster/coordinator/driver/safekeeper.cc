@@ -95,16 +95,17 @@ Task<> Safekeeper::Run() {
     if (holders_.empty()) continue;
     losses_recur_ = guards_against_losses_ && LossesPileUp(roster);
     copier_.set_bytes_lost(bytes_unfinished_);
-    for (auto& [id, holder] : holders_) {
-      const Member& source = *roster.Find(id);
-      if (!source.live || holder.safe_in == roster.generation()) continue;
-      if (holder.streams == 0) holder.next = 0;
-      const uint32_t wanted = source.drains() ? kCopiesForEachLink : (losses_recur_ ? 1 : 0);
-      const Priority priority = source.drains() ? fleet_.host.priority() : Priority::kBackground;
-      for (; holder.streams < wanted; ++holder.streams) {
-        tasks_.Spawn(AtPriority(fleet_.host, priority, Send(id, holder)));
-      }
-    }
+    for (auto& [id, holder] : holders_) StartStreams(*roster.Find(id), holder);
+  }
+}
+
+void Safekeeper::StartStreams(const Member& source, Holder& holder) {
+  if (!source.live || holder.safe_in == fleet_.roster.generation()) return;
+  if (holder.streams == 0) holder.next = 0;
+  const uint32_t wanted = source.drains() ? kCopiesForEachLink : (losses_recur_ ? 1 : 0);
+  const Priority priority = source.drains() ? fleet_.host.priority() : Priority::kBackground;
+  for (; holder.streams < wanted; ++holder.streams) {
+    tasks_.Spawn(AtPriority(fleet_.host, priority, Send(source.id(), holder)));
   }
 }
 

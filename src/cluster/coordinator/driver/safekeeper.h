@@ -56,6 +56,7 @@ class Safekeeper {
   };
 
   Task<> Run();
+  void StartStreams(const Member& source, Holder& holder);
   Task<> Send(WorkerId source, Holder& holder);
   Task<bool> Copy(Finished& segment, const Member& source);
   [[nodiscard]] Finished* Find(const pb::Segment& segment) const;

@@ -282,6 +282,27 @@ Task<bool> HasSurplusInUse(Catalog& catalog, const Sight& sight, const HealingPl
   co_return false;
 }
 
+// Returns how many it has moved.
+Task<uint64_t> MoveCopies(Healer& healer, const Sight& sight, Finding& finding,
+                          Rearrangement wanted) {
+  Host& host = healer.coordinator.host;
+  const bool evens_out = wanted.moves != Moves::kNone && !wanted.vacates;
+  const std::function<bool()> fleet_has_changed = wanted.must_stop;
+  const auto must_stop = [&] {
+    return fleet_has_changed() || (evens_out && healer.EveningOutWaits());
+  };
+  wanted.must_stop = must_stop;
+  const bool regroups = wanted.regroups;
+  if (regroups && wanted.moves == Moves::kNone) (void)Weigh(healer);
+  const uint64_t moved = co_await Rearrange(healer.coordinator, healer.copier, sight,
+                                            healer.balance, std::move(wanted));
+  if (regroups) healer.regrouped_at = host.Now();
+  if (regroups && moved == 0 && !must_stop()) finding.regrouped_in = healer.fleet_changes;
+  healer.copies_moved += moved;
+  if (moved > 0) host.Log("evened_out", "{}: {}", IdText(sight.holding.owner), moved);
+  co_return moved;
+}
+
 Task<> RearrangeAndDelete(Healer& healer, Holding holding, Finding& finding) {
   CoordinatorContext& coordinator = healer.coordinator;
   Moves moves = std::exchange(finding.moves, Moves::kNone);
@@ -306,18 +327,8 @@ Task<> RearrangeAndDelete(Healer& healer, Holding holding, Finding& finding) {
                      (is_read || healer.agenda.AnyOf(SourcesOf(sight), lacks_copies));
   uint64_t moved = 0;
   if (!leans && (must_move || MustRearrange(healer, finding, plan))) {
-    const bool regroups = MustRegroup(healer, finding, plan);
-    const auto must_stop = [&] {
-      return fleet_has_changed() || (moves != Moves::kNone && !vacates && healer.EveningOutWaits());
-    };
-    Rearrangement wanted{moves, regroups, vacates, must_stop};
-    if (regroups && moves == Moves::kNone) (void)Weigh(healer);
-    moved =
-        co_await Rearrange(coordinator, healer.copier, sight, healer.balance, std::move(wanted));
-    if (regroups) healer.regrouped_at = coordinator.host.Now();
-    if (regroups && moved == 0 && !must_stop()) finding.regrouped_in = healer.fleet_changes;
-    healer.copies_moved += moved;
-    if (moved > 0) coordinator.host.Log("evened_out", "{}: {}", IdText(holding.owner), moved);
+    Rearrangement wanted{moves, MustRegroup(healer, finding, plan), vacates, fleet_has_changed};
+    moved = co_await MoveCopies(healer, sight, finding, std::move(wanted));
   }
   const bool cannot_spread = moved == 0 && plan.can_spread;
   if (moved == 0 && !plan.has_leftovers && !cannot_spread) co_return;
