@@ -66,3 +66,31 @@ All blocks of the same holders go to the same new one, so two losses left one ma
 | Ordinary copies may arrive beside a last copy | 3 | 88 |
 
 None closes the gap, so none was kept. The last but one makes the losses far smaller, but gives up the sets, which guard against large simultaneous losses.
+
+## The bound, and a second try
+
+The paragraph above blames the old machines' links alone, and that was wrong. I modelled an ideal healer on the same 12 machines and 394 blocks. In each step every machine sends one block and
+receives one, the blocks with the fewest copies go first, and each goes to the emptiest free machine. After each loss, all links stand idle for a while.
+
+| a loss every | idle after each | runs of 100 that lost blocks, at twice the capacity |
+|---|---|---|
+| 5 s | 0 or 1 s | 0 |
+| 5 s | 2 s | 31 |
+| 5 s | 2.5 s | 67 |
+| 7 s | 1 s | 0 |
+| 7 s | 2.5 s | 11 |
+
+So twice the capacity is enough if the links idle for a second at most, and the real healer behaves as if they idled for nearly two. Its logs show where. It plans anew when a holder goes, and again when an earlier loss's
+grace ends. Between two plans it saves the document and surveys, on full links, and either can hang on a machine that is dead but not yet missed. The first loss waits out its grace. And the healer
+changed coordinators in mid-rescue, for 3.5 s without a copy, because each coordinator is often a moment ahead in counting machines. That last one is fixed: a rival must now be ahead for the whole pause.
+
+| tried while losses pile up | runs that lost blocks, a loss every 5 s | every 7 s, beside a job |
+|---|---|---|
+| Nothing | 6 of 24 | 10 of 16 |
+| One healer throughout (kept, and in all rows below) | 7 of 32 | |
+| Copies end when a heartbeat is overdue; no new plan when a grace ends | 9 of 32 | |
+| That; no saving between plans; ordinary copies arrive beside last ones | 10 of 32 | |
+| That; no fixed sets, and the emptiest destination | 4 of 32 | 7 of 16 |
+| That; any machine's loss ends a plan | 6 of 40 | 7 of 16 |
+
+These counts cannot tell the rows apart, so the trials were committed and taken back. What is untried is a healer that goes on with its old plan while it makes the new one.
