@@ -71,6 +71,7 @@ To understand the design, read the first entry of each group, in this order.
 | [few-sets-of-holders](few-sets-of-holders.md) | Eight rings of machines make the loss of a block 50 times rarer, and nothing has to be stored. |
 | [draining](draining.md) | Three ways in which "can be stopped" was false. |
 | [no-quiet-moment](no-quiet-moment.md) | Each change of a worker restarted all healing. Copies now outlive their plan, and a drain is judged by its own data. |
+| [progress-only-grows](progress-only-grows.md) | A job copies finished segments only once losses recur, and keeps its cuts, so its end is no race. |
 | [coming-and-going](coming-and-going.md) | Notice, maintenance and forgetting, for machines that nobody watches. |
 | [disk-space](disk-space.md) | Free space is a hint, and a job that runs out gives way. |
 

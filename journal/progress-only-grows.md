@@ -19,7 +19,12 @@ A share takes its holder a whole pass to send, and its heirs a small part of one
 
 `unsteady --workers 10 --seconds 15 --limit 12`, on a cache, three seeds, in seconds. The ideal is about 15, and a job is given up at 180.
 
-RESULTS
+| a loss every | before | after |
+|---|---|---|
+| 10 s | 60, 54, 39 | 84, 53, 40 |
+| 7 s | never, never, never | 105, never, never |
+
+That is with an exchange that reads the whole input for each loss, and gives all lost cells to the one machine that has just joined.
 
 ## What failed, and what was rejected
 
