@@ -71,6 +71,7 @@ To understand the design, read the first entry of each group, in this order.
 | [few-sets-of-holders](few-sets-of-holders.md) | Eight rings of machines make the loss of a block 50 times rarer, and nothing has to be stored. |
 | [draining](draining.md) | Three ways in which "can be stopped" was false. |
 | [no-quiet-moment](no-quiet-moment.md) | Each change of a worker restarted all healing. Copies now outlive their plan, and a drain is judged by its own data. |
+| [progress-only-grows](progress-only-grows.md) | A job copies finished segments only once losses recur, and keeps its cuts, so its end is no race. |
 | [coming-and-going](coming-and-going.md) | Notice, maintenance and forgetting, for machines that nobody watches. |
 | [disk-space](disk-space.md) | Free space is a hint, and a job that runs out gives way. |
 
@@ -95,6 +96,8 @@ To understand the design, read the first entry of each group, in this order.
 | entry | what it found |
 |---|---|
 | [loading](loading.md) | The client carries a load's state and sends each byte once. |
+| [quicker-loads](quicker-loads.md) | One large file left all cores but one idle, and small files spent their time on threads and names. |
+| [shares-of-a-load](shares-of-a-load.md) | Reading need not show a slow link, so workers test their links before a cache is dealt out. |
 | [formats](formats.md) | Every format cuts records in place, with one copy and one scan. |
 | [input-rules](input-rules.md) | Guesses about inputs are one table of named rules, and none can reach a repair. |
 | [text-checks](text-checks.md) | Which text is refused, and how the guessing grew too far. |
@@ -125,6 +128,7 @@ To understand the design, read the first entry of each group, in this order.
 | [python-hand-overs](python-hand-overs.md) | Readers in Python are bound by handing the interpreter over. |
 | [trainer-frameworks](trainer-frameworks.md) | How Lightning and Accelerate went wrong with ranks and resumes. |
 | [a-stated-place](a-stated-place.md) | Reading moves no place. Only a bookmark does, when the trainer gives it a batch. |
+| [more-trainers](more-trainers.md) | Hugging Face's trainer is shown no length, records are packed by best fit, and JAX's processes compare too. |
 | [trainers-by-public-hooks](trainers-by-public-hooks.md) | A callback and a bookmark replaced the guesses at what a framework was doing. |
 
 ## Access
@@ -137,6 +141,7 @@ To understand the design, read the first entry of each group, in this order.
 | [ending-access](ending-access.md) | Three kinds of access came back after they were withdrawn. |
 | [cluster-identity](cluster-identity.md) | Empty metadata may be new or lost, so a cluster draws its id only when it is used. |
 | [audit-and-health](audit-and-health.md) | A trail for each team and kind, and one answer to "is it healthy?". |
+| [cloud-roles](cloud-roles.md) | A root's profile needs nothing stored, and botocore checks the mocks that check the program. |
 
 ## The runtime
 
@@ -147,6 +152,7 @@ To understand the design, read the first entry of each group, in this order.
 | [waiting-for-files](waiting-for-files.md) | Four ways in which a slow file stopped a whole worker. |
 | [worker-slack](worker-slack.md) | Where the last megabytes of a 64 MB worker went. |
 | [layout](layout.md) | The folders show three programs that never include each other. |
+| [packaging](packaging.md) | One symbol and two libraries kept the program on Debian. On Kubernetes a pod must tell a restart from its removal. |
 
 ## Testing and measuring
 

@@ -51,6 +51,9 @@ struct ShuffleSpec {
   std::optional<uint64_t> shards;   // By default it follows from what the epoch turns out to hold.
   bool fits_shard_names = false;    // As in the job's record. Whoever stores the epoch heeds it.
 
+  // Whether a shard should lie on one worker, which can then write it, and not on many for readers.
+  bool for_export = false;
+
   // Asked after the exchange, since the answer may change while that runs. If unset, one copy.
   std::function<Task<CopyGoal>(size_t segments)> copy_goal;
 
@@ -64,6 +67,11 @@ struct ShuffleSpec {
   // workers turn the earlier one away.
   uint32_t attempt = 0;
 
+  // Whether finished segments get a second copy once losses recur. A job on stored datasets alone
+  // commits only once those are healed, which takes three times as long as making its lost segments
+  // again. So its copies would only take the links from the healer.
+  bool guards_against_losses = false;
+
   // Whether an earlier driver may have left work with the workers.
   bool resumed = false;
 
@@ -75,6 +83,7 @@ struct ShuffleProgress {
   std::string phase = "planning";           // Then "partitioning", "exchanging" and "committing".
   double fraction = 0;                      // Of the whole job.
   std::string waiting_for;                  // Why nothing moves, if that is known.
+  std::string likely_cause;                 // Of a standstill for which no step has named one.
   bool ending = false;                      // The write that ends the job has begun.
   std::optional<pb::AwaitedInput> awaited;  // Once the shuffle has been given up for want of it.
 

@@ -282,9 +282,31 @@ Task<bool> HasSurplusInUse(Catalog& catalog, const Sight& sight, const HealingPl
   co_return false;
 }
 
+// Returns how many it has moved.
+Task<uint64_t> MoveCopies(Healer& healer, const Sight& sight, Finding& finding,
+                          Rearrangement wanted) {
+  Host& host = healer.coordinator.host;
+  const bool evens_out = wanted.moves != Moves::kNone && !wanted.vacates;
+  const std::function<bool()> fleet_has_changed = wanted.must_stop;
+  const auto must_stop = [&] {
+    return fleet_has_changed() || (evens_out && healer.EveningOutWaits());
+  };
+  wanted.must_stop = must_stop;
+  const bool regroups = wanted.regroups;
+  if (regroups && wanted.moves == Moves::kNone) (void)Weigh(healer);
+  const uint64_t moved = co_await Rearrange(healer.coordinator, healer.copier, sight,
+                                            healer.balance, std::move(wanted));
+  if (regroups) healer.regrouped_at = host.Now();
+  if (regroups && moved == 0 && !must_stop()) finding.regrouped_in = healer.fleet_changes;
+  healer.copies_moved += moved;
+  if (moved > 0) host.Log("evened_out", "{}: {}", IdText(sight.holding.owner), moved);
+  co_return moved;
+}
+
 Task<> RearrangeAndDelete(Healer& healer, Holding holding, Finding& finding) {
   CoordinatorContext& coordinator = healer.coordinator;
   Moves moves = std::exchange(finding.moves, Moves::kNone);
+  if (healer.EveningOutWaits()) moves = Moves::kNone;
   const bool vacates = std::exchange(finding.vacates, false);
   if (auto workers = std::exchange(finding.only_strays_on, {});
       !workers.empty() && moves == Moves::kNone && !vacates) {
@@ -306,14 +328,7 @@ Task<> RearrangeAndDelete(Healer& healer, Holding holding, Finding& finding) {
   uint64_t moved = 0;
   if (!leans && (must_move || MustRearrange(healer, finding, plan))) {
     Rearrangement wanted{moves, MustRegroup(healer, finding, plan), vacates, fleet_has_changed};
-    const bool regroups = wanted.regroups;
-    if (regroups && moves == Moves::kNone) (void)Weigh(healer);
-    moved =
-        co_await Rearrange(coordinator, healer.copier, sight, healer.balance, std::move(wanted));
-    if (regroups) healer.regrouped_at = coordinator.host.Now();
-    if (regroups && moved == 0 && !fleet_has_changed()) finding.regrouped_in = healer.fleet_changes;
-    healer.copies_moved += moved;
-    if (moved > 0) coordinator.host.Log("evened_out", "{}: {}", IdText(holding.owner), moved);
+    moved = co_await MoveCopies(healer, sight, finding, std::move(wanted));
   }
   const bool cannot_spread = moved == 0 && plan.can_spread;
   if (moved == 0 && !plan.has_leftovers && !cannot_spread) co_return;
@@ -369,14 +384,16 @@ Task<> Healer::EvenOut() {
   for (const Moves moves : {Moves::kWithinSets, Moves::kAllButHomes, Moves::kAll}) {
     do {
       std::optional<bool> uneven;
-      while (!(uneven = Weigh(*this))) co_await coordinator.host.Sleep(kPassPause);
+      while (!(uneven = Weigh(*this)) || (*uneven && EveningOutWaits())) {
+        co_await coordinator.host.Sleep(kPassPause);
+      }
       if (!*uneven && !is_moving) co_return;
       const uint64_t before = copies_moved;
       BeginPass(*this, moves);
       do {
         co_await coordinator.host.Sleep(kPassPause);
       } while (agenda.tidyings_due() > 0);
-      is_moving = copies_moved != before;
+      is_moving = copies_moved != before || (*uneven && EveningOutWaits());
     } while (is_moving);
   }
 }
