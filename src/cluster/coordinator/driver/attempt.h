@@ -45,7 +45,6 @@ struct Attempt : AttemptId {
   pb::TaskStatus status;      // The latest.
   Instant heard;              // When that came.
   uint32_t waves_lacked = 0;  // By an order task that is pulling them.
-  Instant gained;             // When it last got further.
   Instant begun;
   std::optional<Instant> started;  // Its turn on the worker came then.
   Instant moved;  // When it was last seen to get further, or to wait for no source.

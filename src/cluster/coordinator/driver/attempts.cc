@@ -32,17 +32,14 @@ void Attempts::Start(AttemptId id, std::string details, Scheduler::Seat seat) {
   entry.seat = std::move(seat);
   static_cast<AttemptId&>(entry.attempt) = id;
   entry.attempt.places_end = id.range.end;
-  entry.attempt.begun = entry.attempt.moved = entry.attempt.gained = fleet_.host.Now();
+  entry.attempt.begun = entry.attempt.moved = fleet_.host.Now();
   for (uint32_t unit = id.range.begin; unit < id.range.end; ++unit) {
     entry.attempt.extra |= given_out_.at(id.kind).at(unit);
     given_out_.at(id.kind).at(unit) = true;
   }
   ++(*crew_)[id.worker].tasks.at(id.kind);
   ++counts_.at(id.kind);
-  if (id.kind == pb::TaskId::ORDER) {
-    ++wave_news_;
-    orders_.reset();
-  }
+  if (id.kind == pb::TaskId::ORDER) orders_.reset();
   conversations_.try_emplace(id.worker, setting_, id.worker)
       .first->second.Add(entry.attempt, std::move(details));
 }
@@ -51,7 +48,6 @@ void Attempts::NoteStatus(Attempt& attempt, pb::TaskStatus& status) {
   const Instant now = fleet_.host.Now();
   if (status.stuck_on().empty() || status.fraction() > attempt.status.fraction())
     attempt.moved = now;
-  if (status.fraction() > attempt.status.fraction()) attempt.gained = now;
   if (status.seconds() == 0) attempt.started.reset();
   if (status.seconds() > 0 && !attempt.started) {
     attempt.started = now - std::chrono::duration_cast<Duration>(1s * status.seconds());
@@ -69,7 +65,6 @@ void Attempts::NoteStatus(Attempt& attempt, pb::TaskStatus& status) {
 void Attempts::NoteWaves(Attempt& attempt) {
   const auto lacked = static_cast<uint32_t>(std::ranges::count(attempt.status.lacks_wave(), true));
   if (std::exchange(attempt.waves_lacked, lacked) == lacked) return;
-  ++wave_news_;
   news_->NotifyAll();
 }
 
@@ -83,10 +78,7 @@ Attempt Attempts::Remove(AttemptId id) {
   conversations_.at(id.worker).Remove(entry.mapped().attempt);
   --(*crew_)[id.worker].tasks.at(id.kind);
   --counts_.at(id.kind);
-  if (id.kind == pb::TaskId::ORDER) {
-    ++wave_news_;
-    orders_.reset();
-  }
+  if (id.kind == pb::TaskId::ORDER) orders_.reset();
   return std::move(entry.mapped().attempt);
 }
 
@@ -105,7 +97,6 @@ void Attempts::Narrow(AttemptId id, uint32_t end) {
   Attempt& attempt = entries_.at(id).attempt;
   CHECK(id.cells().begin <= end && end < attempt.places_end);
   attempt.places_end = end;
-  ++wave_news_;
   conversations_.at(id.worker).Poke();
 }
 

@@ -57,9 +57,6 @@ class Attempts {
   // Has the order tasks that may wait for the bulletin's new list called at once.
   void AnnounceList();
 
-  // Rises whenever the waves that order tasks lack may have changed.
-  [[nodiscard]] uint64_t wave_news() const { return wave_news_; }
-
  private:
   struct Entry {
     Attempt attempt;
@@ -77,7 +74,6 @@ class Attempts {
   uint32_t waves_;
   Signal* news_;
   Conversation::Setting setting_;
-  uint64_t wave_news_ = 0;
   ByKind<size_t> counts_{};
   ByKind<std::vector<bool>> given_out_;  // By slot, and by cell.
   std::deque<AttemptId> ended_;

@@ -40,5 +40,24 @@ TEST(BrokenLinks, ALinkIsTriedAgainAfterAWhileOrOnceAnEndWasOnlySilent) {
   EXPECT_THAT(links.ToAvoid(kNow + BrokenLinks::kMemory + 1s), IsEmpty());
 }
 
+// Reports once a second for so long, and then says whom it would avoid.
+std::set<WorkerId> AvoidedAfterReports(WorkerId puller, WorkerId source, Duration length,
+                                       Instant& now, BrokenLinks& links) {
+  for (const Instant end = now + length; now < end; links.ToAvoid(now))
+    links.Note(puller, source, now += 1s, 5s);
+  return links.ToAvoid(now);
+}
+
+TEST(BrokenLinks, APairThatStallsNowAndThenIsNotBroken) {
+  BrokenLinks links;
+  Instant now = kNow;
+  for (int stall = 0; stall < 3; ++stall) {
+    EXPECT_THAT(AvoidedAfterReports(kA, kB, 4s, now, links), IsEmpty());
+    links.ToAvoid(now += 2s);
+  }
+  EXPECT_THAT(AvoidedAfterReports(kA, kB, 6s, now, links), ElementsAre(kB));
+  EXPECT_THAT(AvoidedAfterReports(kA, kC, 6s, now, links), ElementsAre(kB));
+}
+
 }  // namespace
 }  // namespace eshuf

@@ -31,13 +31,9 @@ bool Crew::Answers(WorkerId worker) const {
 }
 
 bool Crew::IsSilent(WorkerId worker) const {
+  if (!Answers(worker)) return true;
   return fleet_.ViewOf(*fleet_.roster.Find(worker)).overdue &&
          SinceAnswer(worker) > kStatusWait + kLateMargin;
-}
-
-bool Crew::Hangs(WorkerId worker) const {
-  const auto stuck = stuck_.find(worker);
-  return stuck != stuck_.end() && fleet_.host.Now() - stuck->second > kTaskIdleMax;
 }
 
 bool Crew::Reachable(WorkerId worker) const { return !failed_.contains(worker) && Answers(worker); }
@@ -127,12 +123,6 @@ void Crew::Review(const std::set<WorkerId>& late) {
   }
   generation_ += std::erase_if(
       failed_, [&](const auto& failure) { return now - failure.second >= kRestAfterFailure; });
-  std::erase_if(stuck_,
-                [this](const auto& one) { return !fleet_.roster.Find(one.first)->stuck(); });
-  for (const auto& [worker, state] : states_) {
-    if (state.tasks != ByKind<uint32_t>{} && fleet_.roster.Find(worker)->stuck())
-      stuck_.emplace(worker, now);
-  }
   generation_ += std::erase_if(late_, [&](const auto& one) { return !late.contains(one.first); });
   for (const WorkerId worker : late) {
     if (!late_.emplace(worker, now).second) continue;

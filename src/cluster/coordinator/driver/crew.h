@@ -73,9 +73,6 @@ class Crew {
   // Its heartbeat is overdue, and so is its answer to the job.
   [[nodiscard]] bool IsSilent(WorkerId worker) const;
 
-  // Its disk has long hung, unlike others. No slowness all over explains that.
-  [[nodiscard]] bool Hangs(WorkerId worker) const;
-
   // See stragglers.h.
   [[nodiscard]] bool IsLate(WorkerId worker) const { return late_.contains(worker); }
   [[nodiscard]] Duration LateFor(WorkerId worker) const;
@@ -136,7 +133,6 @@ class Crew {
   std::set<WorkerId> cut_off_;
   std::unordered_map<WorkerId, WorkerState> states_;
   std::map<WorkerId, Instant> late_;  // Since when.
-  std::map<WorkerId, Instant> stuck_;
   std::map<WorkerId, Instant> failed_;
   std::map<WorkerId, Instant> full_;  // When its disk last had no room for a task.
   uint64_t generation_ = 1;

@@ -1,7 +1,9 @@
 #include "cluster/coordinator/driver/exchange_driver.h"
 
 #include <algorithm>
+#include <map>
 #include <optional>
+#include <ranges>
 #include <utility>
 
 #include "cluster/coordinator/documents/steps.h"
@@ -11,6 +13,10 @@ namespace eshuf {
 namespace {
 
 constexpr Duration kIdleMax = 2s;
+
+// A job names so many of the workers that have less than this share of the median speed.
+constexpr size_t kSlowestNamed = 5;
+constexpr double kSlowShare = 0.8;
 
 // Between these, an exchange waits for its input for as long as it has worked.
 constexpr Duration kInputPatienceMin = 5s;
@@ -55,6 +61,7 @@ Task<std::vector<pb::Segment>> ExchangeDriver::Run(ShuffleProgress& progress) {
     GiveWayUnlessInputIsNear(progress);
     co_await WaitAtMost(fleet_.host, news_, runs_.has_more() ? 1ms : wait);
   }
+  progress.pace.reset();
   if (const double moved = segments_.share_moved(); moved > 0) {
     fleet_.host.Log("second_attempts", "job {:016x}: at {:.1f}% of its cells", job_.id(),
                     100 * moved);
@@ -137,6 +144,7 @@ Duration ExchangeDriver::ReviewInterval() const {
 
 void ExchangeDriver::Review() {
   reviewed_ = fleet_.host.Now();
+  pace_due_ = true;
   const std::set<WorkerId> slow = segments_.Measure(!runs_.complete());
   crew_.set_usual_stall(std::max(segments_.speeds().usual_stall(), stragglers_.usual_stall()));
   crew_.Review(stragglers_.Find(attempts_.UnderWay(), slow, segments_.time_left()));
@@ -178,9 +186,29 @@ void ExchangeDriver::GiveWayUnlessInputIsNear(ShuffleProgress& progress) {
   throw Error(ErrorKind::kUnavailable, "waited in vain for {}", progress.awaited->what());
 }
 
-void ExchangeDriver::Report(ShuffleProgress& progress) const {
+std::optional<ExchangePace> ExchangeDriver::MeasuredPace() {
+  const Speeds& speeds = segments_.speeds();
+  if (speeds.cells_seen() == 0) return std::nullopt;
+  const double cell_bytes = static_cast<double>(job_.bytes()) / job_.cells();
+  ExchangePace pace{.rate = cell_bytes * speeds.rate(),
+                    .median_speed = cell_bytes * speeds.median()};
+  std::multimap<double, const Member*> slow;
+  for (const auto& [id, member] : fleet_.roster.members()) {
+    if (!member.live || !crew_.TookPart(id)) continue;
+    const double speed = speeds.stalled().contains(id) ? 0 : cell_bytes * speeds.Of(id).speed;
+    pace.capacity += speed;
+    if (speed < kSlowShare * pace.median_speed) slow.emplace(speed, &member);
+  }
+  for (const auto& [speed, member] : slow | std::views::take(kSlowestNamed)) {
+    pace.slowest.push_back({.name = member->name(), .speed = speed});
+  }
+  return pace;
+}
+
+void ExchangeDriver::Report(ShuffleProgress& progress) {
   progress.Enter(runs_.ever_listed() ? "exchanging" : "partitioning", fleet_.host.Now());
   progress.fraction = best_fraction_;
+  if (std::exchange(pace_due_, false)) progress.pace = MeasuredPace();
   progress.waiting_for = supply_.waiting_for();
   if (progress.waiting_for.empty() && waves_ && !waves_->has_turn() && runs_.complete()) {
     progress.waiting_for = "the large jobs before it";

@@ -62,7 +62,8 @@ class ExchangeDriver {
   void Review();
   void ReviewRoom();
   void GiveWayUnlessInputIsNear(ShuffleProgress& progress);
-  void Report(ShuffleProgress& progress) const;
+  std::optional<ExchangePace> MeasuredPace();
+  void Report(ShuffleProgress& progress);
   Task<> KeepAlive();
   void TellAll(bool release);
 
@@ -83,6 +84,7 @@ class ExchangeDriver {
   Instant moved_ = began_;
   Instant last_busy_ = began_;
   double best_fraction_ = 0;
+  bool pace_due_ = false;
   std::string last_failure_;  // Of a task, if none has succeeded since.
 
   // They wait for TakeNews, since another thread may be reading the planner's segments.

@@ -40,6 +40,9 @@ constexpr Duration kCheckIntervalMax = 2 * kDeadAfter;
 constexpr Duration kPullCostTime = 500us;
 constexpr double kPullCostBytes = 4096;
 
+// A worker that is taken for dead may yet come back, which is worth this share of the time left.
+constexpr double kSilenceShare = 0.15;
+
 // Beyond this share of the work, its pace is only that of the last workers.
 constexpr double kMostDone = 0.8;
 
@@ -166,13 +169,15 @@ std::set<WorkerId> SegmentPlanner::Measure(bool runs_missing) {
     most_done_ = done;
     if (done < kMostDone || lap_ == 0) lap_ = Seconds(now - began_) / seen;
   }
-  speeds_.Follow(attempts_->Orders(),
-                 {.now = now,
-                  .horizon = lap_ > 0 ? lap_ * (1 - most_done_) : horizon_,
-                  .slack = Seconds(fleet_.slack()),
-                  .wait_share = [this](WorkerId) { return crew_->WaitShare(); },
-                  .crowded = crew_->crowded(),
-                  .excused = runs_missing && !job_->has_waves()});
+  speeds_.Follow(attempts_->Orders(), {.now = now,
+                                       .horizon = lap_ > 0 ? lap_ * (1 - most_done_) : horizon_,
+                                       .slack = Seconds(fleet_.slack()),
+                                       .wait_share =
+                                           [this](WorkerId worker) {
+                                             return crew_->IsLate(worker) ? 1 : crew_->WaitShare();
+                                           },
+                                       .crowded = crew_->crowded(),
+                                       .excused = runs_missing && !job_->has_waves()});
   // A stalled task in waves says nothing of its worker as a source, and its delay keeps heirs off.
   if (job_->has_waves() || (crew_->crowded() && !waiting_.empty() && !crew_->room().refusing()))
     return {};
@@ -238,8 +243,11 @@ void SegmentPlanner::GiveUp(const Attempt& attempt, uint32_t end) {
 
 // Each task of one wave pulls from every source, which only idle workers can afford for a cell.
 bool SegmentPlanner::CutsRanges() const {
-  return job_->has_waves() ||
-         (goal_.may_split && !crew_->crowded() && fleet_.slack() <= kLateMargin);
+  return job_->has_waves() || (goal_.may_split && !AreWorkersBusy());
+}
+
+bool SegmentPlanner::AreWorkersBusy() const {
+  return crew_->crowded() || fleet_.slack() > kLateMargin;
 }
 
 double SegmentPlanner::UnitCells() const {
@@ -264,9 +272,10 @@ double SegmentPlanner::RescanSeconds() const {
 bool SegmentPlanner::MustHandOn(const Attempt& attempt) const {
   const Member& worker = *fleet_.roster.Find(attempt.worker);
   if (crew_->IsEligible(attempt.worker)) return false;
-  const bool hangs = crew_->Hangs(attempt.worker) && crew_->LateFor(attempt.worker) > kTaskIdleMax;
+  const bool is_dead = !crew_->Answers(attempt.worker) &&
+                       Seconds(fleet_.host.Now() - attempt.heard) > kSilenceShare * horizon_;
   const bool leaves = worker.duty == Duty::kLeaves && attempt.waves_lacked > 0;
-  return (hangs || leaves || crew_->cut_off().contains(attempt.worker)) &&
+  return (is_dead || leaves || crew_->cut_off().contains(attempt.worker)) &&
          !crew_->Eligible().empty();
 }
 
@@ -285,7 +294,8 @@ uint32_t SegmentPlanner::RoomOf(const Member& worker, uint64_t memory_taken) con
     units = most - std::min(most, (*crew_)[worker.id()].tasks[kOrder]);
   }
   const auto unit_bytes = static_cast<uint64_t>(UnitCells() * cell_bytes_);
-  if (units == 0 || (!unowned_.empty() && !crew_->room().Has(worker.id(), unit_bytes))) return 0;
+  const bool is_needed = !unowned_.empty() || !speeds_.stalled().empty();  // A refusal then counts.
+  if (units == 0 || (is_needed && !crew_->room().Has(worker.id(), unit_bytes))) return 0;
   while (units > 0 &&
          !fleet_.roster.disks().HasRoom(worker.id(), units * unit_bytes, DiskUse::kWork)) {
     units /= 2;
@@ -324,7 +334,7 @@ SegmentPlanner::Survey SegmentPlanner::LookAhead() const {
     const double units = std::max(std::round(attempt->places().size() / unit), 1.0);
     outlook.tasks.push_back({.worker = entry->second,
                              .units = static_cast<uint32_t>(units),
-                             .done = speeds_.DoneBy(*attempt)});
+                             .done = speeds_.DoneAtMostBy(*attempt)});
   }
   if (job_->has_waves()) {
     const double workers = static_cast<double>(sizing_.workers_on_time);
@@ -335,11 +345,17 @@ SegmentPlanner::Survey SegmentPlanner::LookAhead() const {
     outlook.heir_cost = cost * cells_wanted_ / workers / unit;
     outlook.gain_min += lap * cost * heirs / workers;
   }
+  // What a worker without any task would add does not rest on a gap between measurements.
+  survey.any_is_new =
+      job_->has_waves() && std::ranges::any_of(crew_->Eligible(), [this](const Member* one) {
+        return !speeds_.Knows(one->id());
+      });
   const bool all_stall = std::ranges::all_of(crew_->Eligible(), [this](const Member* one) {
     return speeds_.stalled().contains(one->id());
   });
   for (size_t index = 0; const Member* worker : survey.workers) {
-    const auto [speed, speed_max, delay] = speeds_.Of(worker->id());
+    auto [speed, speed_max, delay] = speeds_.Of(worker->id());
+    if (survey.any_is_new) speed_max = std::clamp(speeds_.median(), speed, speed_max);
     outlook.workers.push_back({.speed = speed / unit,
                                .speed_max = speed_max / unit,
                                .delay = delay,
@@ -351,11 +367,11 @@ SegmentPlanner::Survey SegmentPlanner::LookAhead() const {
   return survey;
 }
 
-// A task of one wave that is given up goes on, so its work is done twice. In a crowd, that finds no
-// idle worker while first tasks wait.
+// A task of one wave that is given up goes on, so its work is done twice. On busy workers only a
+// stall is worth that, since their speeds are mostly chance.
 bool SegmentPlanner::MayRedo(const Attempt& attempt) const {
   if (job_->has_waves() || crew_->IsLate(attempt.worker)) return true;
-  return (waiting_.empty() || !crew_->crowded()) &&
+  return !AreWorkersBusy() &&
          fleet_.scheduler.extra().TrySpend(*fleet_.roster.Find(attempt.worker));
 }
 
@@ -390,7 +406,8 @@ void SegmentPlanner::DoubtPassingGaps(Survey& survey) {
     if (ends[index] <= horizon_ + (outlook.gain_min / 2)) continue;
     const WorkerId worker = survey.workers[index]->id();
     slow_.insert(worker);
-    outlook.workers[index].may_give |= seen >= first_share && before.contains(worker);
+    outlook.workers[index].may_give |=
+        seen >= first_share && (survey.any_is_new || before.contains(worker));
   }
 }
 

@@ -76,7 +76,6 @@ class SegmentPlanner {
     return std::chrono::duration_cast<Duration>(1s * std::min(horizon_, 1e6));
   }
   [[nodiscard]] const Speeds& speeds() const { return speeds_; }
-  [[nodiscard]] double cell_bytes() const { return cell_bytes_; }
 
   // The share of the cells that has changed hands.
   [[nodiscard]] double share_moved() const { return 1.0 * cells_moved_ / cells_wanted_; }
@@ -91,6 +90,7 @@ class SegmentPlanner {
     std::vector<const Member*> workers;
     std::vector<const Attempt*> tasks;
     std::vector<uint64_t> memory_taken;  // By the tasks of each worker that may be an heir.
+    bool any_is_new = false;             // Some worker has had no task yet.
   };
 
   void Adopt(const std::vector<WorkerSurvey>& surveys);
@@ -100,6 +100,7 @@ class SegmentPlanner {
   void GiveUp(const Attempt& attempt, uint32_t end);
 
   [[nodiscard]] bool CutsRanges() const;
+  [[nodiscard]] bool AreWorkersBusy() const;
   [[nodiscard]] double UnitCells() const;
   [[nodiscard]] std::vector<CellRange> UnitsOf(CellRange range) const;
   [[nodiscard]] double RescanSeconds() const;

@@ -79,6 +79,19 @@ struct ShuffleSpec {
   bool crowded = false;
 };
 
+// Why an exchange takes its time. Speeds are in bytes a second.
+struct ExchangePace {
+  struct Worker {
+    std::string name;
+    double speed = 0;  // While it is busy. It is 0 while the worker stalls.
+  };
+
+  double rate = 0;      // At which records have lately reached their order tasks.
+  double capacity = 0;  // What the workers could take together, if they never waited for senders.
+  double median_speed = 0;
+  std::vector<Worker> slowest;  // A few that are clearly below the median, the slowest first.
+};
+
 struct ShuffleProgress {
   std::string phase = "planning";           // Then "partitioning", "exchanging" and "committing".
   double fraction = 0;                      // Of the whole job.
@@ -89,6 +102,7 @@ struct ShuffleProgress {
 
   // The workers with notice that the job no longer needs. Its commit counts no copy on them.
   std::set<WorkerId> let_go;
+  std::optional<ExchangePace> pace;  // While the exchange runs, once it has been measured.
 
   // Each change of phase, in order. A fault may bring back an earlier phase.
   std::vector<std::pair<std::string, Instant>> entered;

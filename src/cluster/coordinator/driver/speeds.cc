@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <utility>
 
 #include "cluster/protocol/timing.h"
@@ -22,10 +23,12 @@ constexpr double kStallGrowth = 3;
 constexpr double kSilenceGrowth = 8;
 
 // A stall is usual once a third of the workers have had one as long.
-constexpr double kUsualShare = 0.67;
+constexpr double kUsualQuantile = 0.67;
 
 // A worker may be so many standard errors quicker than it has seemed.
 constexpr double kErrorsMax = 3;
+
+constexpr double kSmallShare = 0.85;
 
 // A stall is remembered for so many times its length.
 constexpr double kStallMemory = 30;
@@ -87,6 +90,12 @@ double Speeds::DoneBy(const Attempt& attempt) const {
   return status.done() ? 1 : work_.visible_share * std::clamp(pulled, 0.0, 1.0);
 }
 
+double Speeds::DoneAtMostBy(const Attempt& attempt) const {
+  if (!any_delivered_ || !attempt.started) return DoneBy(attempt);
+  const double hidden = 2 * (usual_stall_ + kMargin) * median_ / attempt.range.size();
+  return std::min(DoneBy(attempt) + std::max(1 - work_.visible_share - hidden, 0.0), 1.0);
+}
+
 void Speeds::Note(const Attempt& attempt) {
   Track& track = tracks_[attempt.worker];
   auto seen = std::ranges::find_if(track.tasks, [&](const Seen& one) {
@@ -112,6 +121,7 @@ void Speeds::Note(const Attempt& attempt) {
   if (attempt.started || status.done()) {
     news.seconds_idle = std::max(std::min(news.seconds_idle.value_or(idle), idle), 0.0);
   }
+  news.share += seen->done < 1 ? end - attempt.range.begin : 0;
   news.awaits_sources |= !status.stuck_on().empty();
   news.has_work_left |= gain > 0 || seen->done < 1;
 }
@@ -120,6 +130,17 @@ void Speeds::NoteEnded(const Attempt& attempt) {
   if (attempt.failure) return;
   any_delivered_ = true;
   Note(attempt);
+}
+
+// Small pulls spend most of their time as requests, so a worker with a small share seems busy at
+// any rate. While it gets the waves as quickly as the others, it shows only that it is no slower
+// than it was. Otherwise each split would call for the next.
+double Speeds::BusyAtMost(const Track& track, double cells) const {
+  const bool keeps_up =
+      work_.visible_share == 1 && track.share < kSmallShare * usual_share_ &&
+      track.recent.Speed() * usual_share_ > kSmallShare * usual_rate_ * track.share;
+  const double before = track.usual.cells > 0 ? std::min(track.usual.Speed(), median_) : median_;
+  return keeps_up && cells > 0 ? cells / before : std::numeric_limits<double>::infinity();
 }
 
 // A silence puts a worker behind, but says nothing of its speed. Nor does a wait for memory.
@@ -137,15 +158,20 @@ void Speeds::Count(WorkerId worker, Track& track, const News& news, const Settin
                       (news.awaits_sources && news.cells == 0 ? kStuckShare : 1);
   const double explained = track.usual.cells > 0 ? news.cells / track.usual.Speed() : 0;
   if (news.has_work_left) {
-    const double counted = std::min(busy, std::max(explained, kAnswerTime));
+    track.share = news.share;
+    track.recent =
+        track.recent.Plus({.cells = news.cells, .seconds = passed}, std::exp(-passed / kMemoryMin));
+    const double counted =
+        std::min({busy, std::max(explained, kAnswerTime), BusyAtMost(track, news.cells)});
     const double idle = std::min(*news.seconds_idle, passed);
     track.lately =
         track.lately.Plus(counted < busy ? Effort{.cells = news.cells, .seconds = counted}
                                          : Effort::Of(news.cells, busy, idle));
   }
   track.stall += busy;
-  const double memory = (setting.horizon / 2) + (kTimesPlausibleMax * usual_stall_);
-  track.usual = track.usual.Plus({}, std::exp(-busy / std::max(memory, kMemoryMin)));
+  const double memory = (setting.horizon / 3) + (kTimesPlausibleMax * usual_stall_);
+  track.usual = track.usual.Plus(
+      {}, std::exp(-(news.cells > 0 ? passed : busy) / std::max(memory, kMemoryMin)));
   const Effort all = track.Total();
   if (track.lately.cells <= kStallSpeed * all.Speed() * track.lately.seconds) return;
   track.longest =
@@ -183,14 +209,20 @@ void Speeds::Compare(const Setting& setting) {
   if (tracks_.empty()) return;
   std::vector<double> speeds;
   std::vector<double> stalls;
+  std::vector<double> shares;
+  std::vector<double> rates;
   double plausible = Seconds(work_.stall_guess);
   for (const auto& [worker, track] : tracks_) {
     if (const double speed = track.Total().Speed(); speed > 0) speeds.push_back(speed);
+    shares.push_back(track.share);
+    rates.push_back(track.recent.Speed());
     stalls.push_back(std::max(track.longest, track.stall + track.silence));
     plausible = std::max(plausible, track.longest);
   }
+  usual_share_ = Quantile(std::move(shares), kUsualQuantile);
+  usual_rate_ = Quantile(std::move(rates), kUsualQuantile);
   if (!speeds.empty()) median_ = Quantile(std::move(speeds), 0.5);
-  usual_stall_ = tracks_.size() > 1 ? std::min(Quantile(std::move(stalls), kUsualShare),
+  usual_stall_ = tracks_.size() > 1 ? std::min(Quantile(std::move(stalls), kUsualQuantile),
                                                kTimesPlausibleMax * plausible)
                                     : tracks_.begin()->second.longest;
   const bool is_known = any_delivered_ || work_.visible_share == 1;
@@ -211,13 +243,14 @@ Speeds::Forecast Speeds::Of(WorkerId worker) const {
   const Track& track = found != tracks_.end() ? found->second : none;
   const Effort total = track.Total();
   const double doubt = kMargin + usual_stall_;
-  const double speed = std::clamp((total.cells + (median_ * doubt)) / (total.seconds + doubt),
-                                  median_ / 1e6, kSpeedupMax * median_);
+  const double idle_share = total.idle / (total.idle + total.seconds + kMargin);
+  double speed = std::clamp((total.cells + (median_ * doubt)) / (total.seconds + doubt),
+                            median_ / 1e6, kSpeedupMax * median_);
+  if (speed > median_ && speed < median_ * (1 + idle_share)) speed = median_;
   double most = kSpeedupMax * median_;
   if (total.seconds > doubt) {
     const double error = work_.visible_share == 1 ? kErrorsMax * total.Error() : 0;
-    most = (total.cells + std::max(error, work_.step)) / (total.seconds - doubt) *
-           (1 + (total.idle / (total.idle + total.seconds)));
+    most = (total.cells + std::max(error, work_.step)) / (total.seconds - doubt) * (1 + idle_share);
   }
   const double spread = (2 - work_.visible_share) * (crowded_ ? kCrowdSpread : 1);
   const double overdue = std::max(track.stall + track.silence - patience_, 0.0);

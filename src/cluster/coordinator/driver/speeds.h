@@ -50,6 +50,9 @@ class Speeds {
   // The share of its work that a task has done.
   [[nodiscard]] double DoneBy(const Attempt& attempt) const;
 
+  // The same, if the part that does not show takes no longer than it has in the tasks that ended.
+  [[nodiscard]] double DoneAtMostBy(const Attempt& attempt) const;
+
   // Call for each task that ends.
   void NoteEnded(const Attempt& attempt);
 
@@ -57,6 +60,7 @@ class Speeds {
   void Follow(std::span<const Attempt* const> tasks, const Setting& setting);
 
   [[nodiscard]] Forecast Of(WorkerId worker) const;
+  [[nodiscard]] bool Knows(WorkerId worker) const { return tracks_.contains(worker); }
   [[nodiscard]] double median() const { return median_; }
 
   // The cells a second that all workers together have lately done, busy or not.
@@ -101,6 +105,7 @@ class Speeds {
   struct News {
     double cells = 0;
     std::optional<double> seconds_idle;  // Of the busiest task that has started.
+    double share = 0;                    // The cells of its tasks.
     bool awaits_sources = false;
     bool has_work_left = false;  // Otherwise it only stores its last parts.
     Instant begun = Instant::max();
@@ -110,10 +115,12 @@ class Speeds {
     std::vector<Seen> tasks;
     News news;
     Instant counted;  // Up to then.
+    Effort recent;    // With its idle time.
     Effort usual;
     Effort lately;       // Since its present stall began.
     double stall = 0;    // That long, with the time in which it was silent or waited for memory.
     double silence = 0;  // Beyond that.
+    double share = 0;    // As in its last news.
     double longest = 0;  // Of its recent stalls that have ended.
 
     [[nodiscard]] Effort Total() const { return usual.Plus(lately); }
@@ -121,10 +128,13 @@ class Speeds {
 
   void Note(const Attempt& attempt);
   void Count(WorkerId worker, Track& track, const News& news, const Setting& setting) const;
+  [[nodiscard]] double BusyAtMost(const Track& track, double cells) const;
   void Compare(const Setting& setting);
 
   Work work_;
   double median_;
+  double usual_share_ = 0;
+  double usual_rate_ = 0;  // Busy or not.
   double usual_stall_ = 0;
   double patience_ = 0;
   double cells_seen_ = 0;

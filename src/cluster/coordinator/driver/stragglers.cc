@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/coordinator/membership/absence_timing.h"
 #include "cluster/protocol/timing.h"
 
 namespace eshuf {
@@ -17,6 +18,8 @@ constexpr double kPullersForEachVote = 8;
 // Without a source's runs, a job in waves loses little, and a job of one wave a share of its work.
 constexpr Duration kWavePatienceMax = 1s;
 constexpr Duration kPatienceMax = 5s;
+
+constexpr Duration kHangPatience = kHealingGraceBesideJobs / 2;
 
 // Among more machines, more pairs stall by chance, and for longer.
 constexpr Duration kLinkPatienceForEachMachine = 20ms;
@@ -103,7 +106,9 @@ void Stragglers::AddSlowReaders(std::span<const Attempt* const> partitions,
                             .crowded = crew_->crowded()});
   slow.insert(runs_.stalled().begin(), runs_.stalled().end());
   for (const Attempt* task : partitions) {
-    if (crew_->Hangs(task->worker)) slow.insert(task->worker);
+    // A disk that goes on hanging, unlike the others, is not excused by an earlier hang of all.
+    const Member& worker = *fleet_.roster.Find(task->worker);
+    if (worker.stuck() && worker.disk_stalls.stood_out() > kHangPatience) slow.insert(task->worker);
   }
 }
 

@@ -137,9 +137,8 @@ bool SizeTasks(const pb::ExchangeJob& job, WavePlan& plan) {
   const uint64_t workers = sizing.workers_on_time;
   const uint64_t tasks_each = sizing.order_tasks_at_once;
   const uint64_t tasks = workers * tasks_each;
-  const uint64_t second_tasks = tasks * DivideUp(kHeirsMax, tasks_each);
+  const uint64_t segments_min = tasks * DivideUp(kHeirsMax, tasks_each);
   plan.waves.set_tasks(tasks);
-  plan.waves.set_second_tasks(second_tasks);
   const uint64_t room = FirstOrderBytes(sizing.memory, plan.waves);
   // A segment stays smaller than a worker's memory, since a thousandth of it lies on the heap while
   // it is finished or copied.
@@ -149,7 +148,7 @@ bool SizeTasks(const pb::ExchangeJob& job, WavePlan& plan) {
   const uint64_t segments =
       std::max({std::min(sizing.order_tasks, workers * segments_each), for_splits,
                 DivideUp(job.bytes(), sizing.memory.total_bytes / 4 * 3)});
-  plan.waves.set_segments(RoundUp(segments, second_tasks));
+  plan.waves.set_segments(RoundUp(segments, segments_min));
   const uint64_t for_all = tasks_each * OrderBytesWanted(job, DivideUp(job.cells(), tasks));
   const uint64_t fixed = std::min(room, tasks_each * OrderBytesMin());
   plan.waves.set_order_bytes(

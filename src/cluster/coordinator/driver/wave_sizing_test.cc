@@ -63,8 +63,7 @@ void Check(const Bed& bed) {
   EXPECT_LE(PartitionBytesFixed(job) + (waves.stripe_slots() * block),
             std::max(memory.ScanBytes(), LargeTaskBytesMax(memory) - waves.order_bytes_each_max()));
   EXPECT_LE(PartitionBytesFixed(job) + largest + waves.order_bytes_each_max(), memory.WorkBytes());
-  EXPECT_EQ(waves.second_tasks() % waves.tasks(), 0);
-  EXPECT_EQ(waves.segments() % waves.second_tasks(), 0);
+  EXPECT_EQ(waves.segments() % waves.tasks(), 0);
   EXPECT_LT(job.bytes() / waves.segments(), memory.total_bytes);
   EXPECT_GE(waves.segments() / bed.workers, 32);
 

@@ -18,6 +18,7 @@ class DiskStalls {
   }
 
   [[nodiscard]] bool hangs() const { return hangs_; }
+  [[nodiscard]] Duration stood_out() const { return stood_out_; }
 
   // The stalls of disks that are all slow are out of step, so they are compared by this.
   [[nodiscard]] bool stalled_lately() const { return since_stall_ < kLately; }

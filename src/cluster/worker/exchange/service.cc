@@ -26,7 +26,8 @@ constexpr Duration kSweepInterval = 1s;
 constexpr int kJobIdleSweepsMax = kJobIdleMax / kSweepInterval;
 
 // A stuck task is asked about all the time. If not, its job has ended while this worker was away,
-// and it would keep its memory from the next.
+// and it would keep its memory from the next. A task in waves has too much to lose, and is stuck
+// whenever its driver changes.
 constexpr Duration kStuckIdleMax = 2s;
 
 using TaskKey = std::pair<pb::TaskId::Kind, TaskRange>;
@@ -175,9 +176,9 @@ class ExchangeService {
       co_await worker_->host.Sleep(kSweepInterval);
       for (auto& [id, job] : jobs_) {
         ++job->idle_sweeps;
-        GiveUp(*job, [now = worker_->host.Now(), slack = job->state.slack](const auto& task) {
-          return now - task.second.asked >
-                 slack + (task.second.stuck() ? kStuckIdleMax : kTaskIdleMax);
+        GiveUp(*job, [now = worker_->host.Now(), &state = job->state](const auto& task) {
+          const bool soon = task.second.stuck() && !state.job.has_waves();
+          return now - task.second.asked > state.slack + (soon ? kStuckIdleMax : kTaskIdleMax);
         });
       }
       std::erase_if(jobs_,
