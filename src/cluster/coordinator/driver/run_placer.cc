@@ -207,6 +207,12 @@ WorkerId RunPlacer::Choose(uint32_t slot, std::span<const WorkerId> holders, Wor
       leads_[quickest] -= counted;
       leads_[std::exchange(holder, quickest)] += counted;
     }
+    // Each change of worker makes one more run.
+    if (holder != home && std::ranges::count(holders, previous) > 0 && previous != home &&
+        crew_->Rank(previous) <= crew_->Rank(holder) &&
+        !queues_.IsClearlyQuicker(quickest, previous)) {
+      holder = previous;
+    }
   }
   if (!crew_->IsOutgrown(holder)) return FindSeated(holder, previous);
   const WorkerId larger = FindRoom(slot, 0, kNobody);

@@ -22,7 +22,7 @@ constexpr uint32_t kStripesInHand = 2;
 constexpr uint32_t kTasksQueuedMax = 8;
 
 // A run of very few places still costs its sender about this share of a whole one.
-constexpr double kScanLoad = 0.125;
+constexpr double kScanLoad = 0.4;
 
 // Tasks with less than one in so many places do not keep heirs waiting for a wave.
 constexpr uint32_t kLaggardsShare = 8;
@@ -190,6 +190,7 @@ void RunPlanner::Close(uint32_t wave) {
     supply_->Forget(run.slots);
     to_dispatch_.push_back(run.worker);
   }
+  if (places_lacking_(wave).empty()) table_.ForgetBorders(wave);
   attempts_->bulletin().Close(wave);
 }
 

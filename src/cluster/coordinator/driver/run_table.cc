@@ -38,6 +38,13 @@ std::vector<PlannedRun> RunTable::Close(uint32_t wave) {
   return runs;
 }
 
+void RunTable::ForgetBorders(uint32_t wave) {
+  for (const SlotRange stripe : StripesOf(layout_, size_, wave)) {
+    for (uint32_t slot = stripe.begin + 1; slot < stripe.end; ++slot)
+      slots_[slot].is_border = false;
+  }
+}
+
 bool RunTable::Add(const PlannedRun& run) {
   const SlotRange range = run.slots;
   if (!IsInOneStripe(layout_, size_, range) || !WaveWith(range).open) return false;

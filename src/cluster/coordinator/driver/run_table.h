@@ -79,6 +79,9 @@ class RunTable {
   // cannot use a run that it has a part of.
   [[nodiscard]] bool IsBorder(uint32_t slot) const { return slots_[slot].is_border; }
 
+  // For a closed wave of which no task has only a part.
+  void ForgetBorders(uint32_t wave);
+
   // Order tasks are given a list of a wave's runs. It holds until a run comes or goes.
   void NoteListed(uint32_t wave) { waves_[wave].list_holds = ever_listed_ = true; }
   [[nodiscard]] bool ListHolds(uint32_t wave) const { return waves_[wave].list_holds; }
