@@ -173,15 +173,19 @@ WorkerId RunPlacer::DealOut(uint32_t slot, std::span<const WorkerId> readers, De
   return queues_.IsClearlyQuicker(quickest, reader) ? quickest : reader;
 }
 
+// A wave for a few places is too light to be worth cutting its stripes for even shares.
+bool RunPlacer::FitsHome(uint32_t slot) const {
+  return slot_load_ < 1 || std::cmp_less(Lead(slots_->home(slot)), slots_->bytes(slot));
+}
+
 // Nearly all blocks go to their home, and this spares asking Choose about each. Returns the first
 // of these slots, or else just one and kNobody.
 RunPlacer::Stretch RunPlacer::AtHome(SlotRange range, bool needs_room) {
   const JobBlocks::Home& home = slots_->HomeOf(range.begin);
   const WorkerId worker = home.worker;
   range.end = std::min({range.end, home.slots.end, range.begin + kSlotsInAStep});
-  if (!thin_ && home.holds_all && std::cmp_less(Lead(worker), slots_->bytes(range.begin)) &&
-      crew_->IsSeated(worker) && crew_->IsOnTime(worker) && !IsBehind(worker) &&
-      !supply_->DoubtsAny(range) &&
+  if (!thin_ && home.holds_all && FitsHome(range.begin) && crew_->IsSeated(worker) &&
+      crew_->IsOnTime(worker) && !IsBehind(worker) && !supply_->DoubtsAny(range) &&
       (!needs_room || fleet_.roster.disks().HasRoom(worker, RunBytes(range), DiskUse::kWork))) {
     return {.slots = range, .worker = worker};
   }
@@ -193,7 +197,7 @@ RunPlacer::Stretch RunPlacer::AtHome(SlotRange range, bool needs_room) {
 WorkerId RunPlacer::Choose(uint32_t slot, std::span<const WorkerId> holders, WorkerId previous) {
   const WorkerId home = slots_->home(slot);
   const auto counted = static_cast<int64_t>(slots_->bytes(slot));
-  const bool fits_home = Lead(home) < counted;
+  const bool fits_home = FitsHome(slot);
   WorkerId holder = std::ranges::min(holders, {}, [&](WorkerId worker) {
     return std::tuple(crew_->Rank(worker), worker != home || !fits_home,
                       Lead(worker) - (worker == home ? counted : 0), worker != home);

@@ -87,6 +87,7 @@ class RunPlacer {
   [[nodiscard]] bool IsBehind(WorkerId worker) const {
     return in_waves_ && queues_.IsBehind(worker);
   }
+  [[nodiscard]] bool FitsHome(uint32_t slot) const;
   [[nodiscard]] int64_t Lead(WorkerId worker) const;
   [[nodiscard]] uint64_t RunBytes(uint32_t slot) const {
     return RunBytes({.begin = slot, .end = slot + 1});
