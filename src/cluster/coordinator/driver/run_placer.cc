@@ -170,7 +170,7 @@ WorkerId RunPlacer::DealOut(uint32_t slot, std::span<const WorkerId> readers, De
   const WorkerId quickest =
       std::ranges::min(std::views::iota(0UL, kReadersCompared) | std::views::transform(after), {},
                        std::bind_front(&SenderQueues::WavesToSend, &queues_));
-  return queues_.IsClearlyQuicker(quickest, reader) ? quickest : reader;
+  return queues_.IsClearlyQuicker(quickest, reader, slot_load_) ? quickest : reader;
 }
 
 // A wave for a few places is too light to be worth cutting its stripes for even shares.
@@ -206,7 +206,7 @@ WorkerId RunPlacer::Choose(uint32_t slot, std::span<const WorkerId> holders, Wor
     const WorkerId quickest = std::ranges::min(holders, {}, [this](WorkerId worker) {
       return std::tuple(crew_->Rank(worker), queues_.WavesToSend(worker));
     });
-    if (queues_.IsClearlyQuicker(quickest, holder)) {
+    if (queues_.IsClearlyQuicker(quickest, holder, slot_load_)) {
       // The shares stay as they were, or later waves would try to give the block back.
       leads_[quickest] -= counted;
       leads_[std::exchange(holder, quickest)] += counted;
@@ -214,7 +214,7 @@ WorkerId RunPlacer::Choose(uint32_t slot, std::span<const WorkerId> holders, Wor
     // Each change of worker makes one more run.
     if (holder != home && std::ranges::count(holders, previous) > 0 && previous != home &&
         crew_->Rank(previous) <= crew_->Rank(holder) &&
-        !queues_.IsClearlyQuicker(quickest, previous)) {
+        !queues_.IsClearlyQuicker(quickest, previous, slot_load_)) {
       holder = previous;
     }
   }

@@ -44,8 +44,8 @@ bool SenderQueues::IsBehind(WorkerId worker) const {
   return WavesToSend(worker) > usual_waves_ + (kWavesOfDoubt / 2);
 }
 
-bool SenderQueues::IsClearlyQuicker(WorkerId one, WorkerId other) const {
-  return WavesToSend(one) + kWavesOfDoubt < WavesToSend(other);
+bool SenderQueues::IsClearlyQuicker(WorkerId one, WorkerId other, double slot_load) const {
+  return WavesToSend(one) + (kWavesOfDoubt / slot_load) < WavesToSend(other);
 }
 
 }  // namespace eshuf

@@ -35,7 +35,8 @@ class SenderQueues {
   // Whether that is more than with most others.
   [[nodiscard]] bool IsBehind(WorkerId worker) const;
 
-  [[nodiscard]] bool IsClearlyQuicker(WorkerId one, WorkerId other) const;
+  // Whether moving a slot of this load is worth one more run. A light one needs a wider gap.
+  [[nodiscard]] bool IsClearlyQuicker(WorkerId one, WorkerId other, double slot_load = 1) const;
 
  private:
   struct Sender {
