@@ -170,6 +170,7 @@ To understand the design, read the first entry of each group, in this order.
 | [fixes-tested-after-040](fixes-tested-after-040.md) | What testers made of those fixes, and the leads that remain. |
 | [promises-restored](promises-restored.md) | Promises had vanished from the manual that the programs still kept. |
 | [unsteady-benchmarks](unsteady-benchmarks.md) | Real processes on unsteady fleets take two to four times the ideal. The baselines before a new exchange. |
+| [flow-of-runs](flow-of-runs.md) | No wave waits for another: senders keep pace with their median receiver, and pulls grow when a task lags. |
 | [where-the-time-goes](where-the-time-goes.md) | The main job on 497 real machines, phase by phase, beside its limit. |
 | [bed-runs](bed-runs.md) | The runs on real machines behind the performance page. |
 | [deep-bed](deep-bed.md) | On 60 real machines one pass takes little more than half as long as two. Lost packets stalled the waves until more of them were open. |
