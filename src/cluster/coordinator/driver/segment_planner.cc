@@ -31,6 +31,10 @@ constexpr double kFirstWaves = 2;
 constexpr double kFirstShareMin = 0.06;
 constexpr double kFirstShareMax = 0.25;
 
+// A task of one wave goes whole, so its worker is judged by its speed only after this share of the
+// job.
+constexpr double kRedoShareMin = 0.3;
+
 // A worker must be among the slow ones at two checks in a row, which are this share of the job's
 // time apart.
 constexpr double kCheckShare = 0.04;
@@ -371,7 +375,7 @@ SegmentPlanner::Survey SegmentPlanner::LookAhead() const {
 // stall is worth that, since their speeds are mostly chance.
 bool SegmentPlanner::MayRedo(const Attempt& attempt) const {
   if (job_->has_waves() || crew_->IsLate(attempt.worker)) return true;
-  return !AreWorkersBusy() &&
+  return !AreWorkersBusy() && most_done_ > kRedoShareMin &&
          fleet_.scheduler.extra().TrySpend(*fleet_.roster.Find(attempt.worker));
 }
 
