@@ -544,7 +544,9 @@ Task<> Puller::Receive(Pull& pull) {
     call.Finish();
     throw Error(ErrorKind::kNotFound, "the run is not there");
   }
-  CHECK(reply.runs_size() == request.runs_size());
+  if (reply.runs_size() != request.runs_size()) {
+    throw Error(ErrorKind::kUnavailable, "a source's answer does not fit the pull");
+  }
   NoteReply(pull, reply);
   if (pull.runs.empty()) co_return call.Finish();
   pull.answering = true;
