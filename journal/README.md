@@ -32,6 +32,8 @@ To understand the design, read the first entry of each group, in this order.
 | [driving-at-full-size](driving-at-full-size.md) | Placing each wave when it opens, and one call for each worker, let one coordinator drive 1 PB without stalling. |
 | [engine-on-one-machine](engine-on-one-machine.md) | Where cores bind, 0.4.0 is as fast as 0.3.0 or faster, but a tiny job takes a few milliseconds longer. |
 | [losses-in-waves](losses-in-waves.md) | Repeated waves need the disks and new ones the links, so after a loss they go together. |
+| [picking](picking.md) | A run for a few places reads and holds little more than their records. |
+| [small-workers](small-workers.md) | Runs borrow a small worker's idle memory. What uneven records and wide jobs need of the sizes. |
 | [reading-woven](reading-woven.md) | What the segments that waves write cost their readers. |
 | [dealing-segments](dealing-segments.md) | Readers go through an epoch together, so a worker must not hold an unbroken stretch of it. |
 | [relay](relay.md) | Among 1,000 small workers, the requests cost more than their bytes. |

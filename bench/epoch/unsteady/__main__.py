@@ -12,8 +12,7 @@ and the last byte are timed from the submit; faults end at the commit, but the c
 in memory, so disks are never slow.
 
 The preset `full` needs 12 cores and about 45 GB. `small` needs 4 cores and 4 GB, or 4.5 for a
-cache. Its workers have room for their whole share. With --memory 32MB they have not, but then their
-runs go to scratch files, so each byte is read and written twice.
+cache. Its workers have room for their whole share. With --memory 32MB they have not.
 
 A dataset is `stored` in three copies, `cached` from files that all machines see, or `cached-s3`
 from a MinIO. Only the last costs the links, and so the ideal, when a lost block is read again.
