@@ -29,6 +29,9 @@ deals units as workers have room, and holds one back only from a worker that wou
 
 The machine was busy, so the seconds of the loads from files say little, but the test's second shows in them.
 
+At first, a worker that had its filler within half a second gave no speeds. On links of 200 Mbit/s with 150 MB each, those were just the quickest, which then got a mean share: 1.56.
+With their rough speeds it is 1.15. If most workers end so soon, the test is still ignored, since it would measure noise. At 400 Mbit/s, where the links carry that epoch in 3 s, the shares were equal.
+
 ## What was left
 
 Copies that a client sends still go by bytes, unless a worker has four times its share of the calls. A lower factor would take blocks off the [fixed sets](few-sets-of-holders.md), and the

@@ -51,7 +51,7 @@ class Measurement {
       if (worker.received > 0)
         speeds[WorkerId(worker.address.peer().id())] = std::max(worker.sent, worker.received);
     }
-    co_return 2 * speeds.size() > workers_.size() ? speeds : LinkSpeeds();
+    co_return !IsMostlyUnknown() && 2 * speeds.size() > workers_.size() ? speeds : LinkSpeeds();
   }
 
  private:
@@ -85,9 +85,8 @@ class Measurement {
         workers_[peers[next++]].sent += speed;
         workers_[index].received += speed;
       }
-    } else {
-      ++unknown_;
     }
+    if (!answer.ok() || answer.value().was_brief()) ++unknown_;
     ++answered_;
     answer_.NotifyAll();
   }
@@ -98,7 +97,7 @@ class Measurement {
   std::vector<Worker> workers_;
   uint64_t filler_bytes_;
   size_t answered_ = 0;
-  size_t unknown_ = 0;  // Among those.
+  size_t unknown_ = 0;  // Answers that are failures, or only rough.
   Signal answer_;
 };
 

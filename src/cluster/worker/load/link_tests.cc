@@ -23,9 +23,10 @@ constexpr size_t kTestsAtOnce = 2;  // Their buffers are in no pool.
 // link is filled, and yet heartbeats get through.
 constexpr Duration kQueueing = kLinkTestTime / 20;
 
-// The bytes from one peer, from the end of the warm-up on.
+// What has come from one peer.
 struct Flow {
-  uint64_t bytes = 0;
+  uint64_t all_bytes = 0;
+  uint64_t bytes = 0;  // This and the times leave out the warm-up.
   Instant first_arrival;
   Instant last_arrival;
 
@@ -53,10 +54,13 @@ class LinkTest {
     co_await WaitAtMost(*host_, ForEach(*host_, flows_.size(), flows_.size(), fetch),
                         kLinkTestTime);
     pb::LinkSpeeds speeds;
-    if (host_->Now() < warm_ + kLinkWarmUp) co_return speeds;
+    const Duration took = std::max<Duration>(host_->Now() - (warm_ - kLinkWarmUp), 1ms);
+    speeds.set_was_brief(took < 2 * kLinkWarmUp);
     for (const Flow& flow : flows_) {
-      const double seconds = Seconds(std::max(flow.last_arrival - flow.first_arrival, kLinkWarmUp));
-      speeds.add_bytes_a_second(static_cast<double>(flow.bytes) / seconds);
+      const Duration warm_time = std::max(flow.last_arrival - flow.first_arrival, kLinkWarmUp);
+      speeds.add_bytes_a_second(speeds.was_brief()
+                                    ? static_cast<double>(flow.all_bytes) / Seconds(took)
+                                    : static_cast<double>(flow.bytes) / Seconds(warm_time));
     }
     co_return speeds;
   }
@@ -78,6 +82,7 @@ class LinkTest {
         const size_t arrived = (co_await call->ReceiveFrame(frame)).size();
         left -= std::min<uint64_t>(left, arrived);
         received_ += arrived;
+        flow.all_bytes += arrived;
         if (host_->Now() >= warm_) flow.Note(host_->Now(), arrived);
       }
       call.Finish();
