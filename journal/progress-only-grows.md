@@ -25,6 +25,15 @@ A share takes its holder a whole pass to send, and its heirs a small part of one
 | 7 s | never, never, never | 105, never, never |
 
 That is with an exchange that reads the whole input for each loss, and gives all lost cells to the one machine that has just joined.
+With the exchange that reads only the wanted records, on 16 workers and with an ideal of 12 to 13 s, two seeds:
+
+| a loss every | without second copies | with them |
+|---|---|---|
+| 5 s | 15.3, 19.1 | 15.4, 19.2 |
+| 3 s | not in 144 s (one seed) | not in 144 s (one seed) |
+
+So the copies gain nothing there. At 3 s the job never gets as far as finished segments: its links are mostly idle while it waits for lost blocks to be read from the source.
+One such pass took 16 s, because it waited for readers that had vanished. A pass now gives a reader up once it is missed, and took 3 to 8 s in the same kind of run.
 
 ## What failed, and what was rejected
 

@@ -5,6 +5,7 @@
 #include <tuple>
 #include <utility>
 
+#include "cluster/coordinator/replicas/held_blobs.h"
 #include "cluster/coordinator/replicas/seek_each.h"
 #include "cluster/coordinator/source/withdrawn_roots.h"
 #include "cluster/protocol/load_timing.h"
@@ -171,7 +172,9 @@ Task<> SourcePass::Read(const SourceStretch& stretch) {
     }
     Reader& reader = readers_[worker->id()];
     ++reader.under_way;
-    const Result<> read = co_await Try(Ask(*worker, request));
+    // A machine that vanishes closes no connection, and the next pass waits for this one.
+    const Result<> read =
+        co_await Try(Race(fleet_.host, Ask(*worker, request), ThrowOnceMissed(fleet_, *worker)));
     --reader.under_way;
     reader.last_failed = !read.ok() && !request.blocks().empty();
     if (request.blocks().empty()) co_return;
