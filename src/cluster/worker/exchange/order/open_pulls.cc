@@ -33,7 +33,7 @@ bool OpenPulls::HasRoom(bool is_thin, uint64_t pulls_max) const {
   return all_ < pulls_max && (!is_thin || std::min(thin_, all_ - thin_) < kThinPullsMax);
 }
 
-bool OpenPulls::TakeTurn(WorkerId source, const void* task, uint64_t pulls_max, Instant now) {
+bool OpenPulls::TakeTurn(WorkerId source, uint64_t task, uint64_t pulls_max, Instant now) {
   const auto found = sources_.find(source);
   if (found == sources_.end()) return true;
   auto& [open, line, freed] = found->second;

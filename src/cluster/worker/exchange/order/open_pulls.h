@@ -31,16 +31,20 @@ class OpenPulls {
   // While enough others are open, thin pulls get only a few places. They then wait, and grow.
   [[nodiscard]] bool HasRoom(bool is_thin, uint64_t pulls_max) const;
 
+  // A number by which a task is known in the lines.
+  uint64_t NewTask() { return tasks_++; }
+
   // Whether the task may open one of `pulls_max` at the source. If not, it joins the line there.
-  bool TakeTurn(WorkerId source, const void* task, uint64_t pulls_max, Instant now);
+  bool TakeTurn(WorkerId source, uint64_t task, uint64_t pulls_max, Instant now);
 
  private:
   struct Source {
     uint64_t open = 0;
-    std::vector<const void*> line;
+    std::vector<uint64_t> line;
     Instant freed;
   };
 
+  uint64_t tasks_ = 0;
   uint64_t all_ = 0;
   uint64_t thin_ = 0;
   std::map<WorkerId, Source> sources_;  // Those with a pull or a line.

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <array>
 #include <list>
 #include <memory>
 
@@ -21,12 +20,11 @@ class OpenPullsTest : public testing::Test {
 
   // With no time passing, unless some is given.
   bool TakeTurn(size_t task, Duration later = 0s) {
-    return open_.TakeTurn(kSource, &tasks_.at(task), 1, began_ + later);
+    return open_.TakeTurn(kSource, task, 1, began_ + later);
   }
 
   std::unique_ptr<RealHost> host_ = RealHost::Make({});
   Instant began_ = host_->Now();
-  std::array<int, 3> tasks_{};
   OpenPulls open_;
   std::list<OpenPulls::Pull> pulls_;
 };

@@ -68,6 +68,7 @@ Puller::Puller(TaskContext& task, PullQueue& queue, Intake& intake)
       job_(&task.state.job),
       intake_(&intake),
       queue_(&queue),
+      number_(task.state.open_pulls.NewTask()),
       begun_(host_->Now()),
       moved_(begun_) {
   if (!job_->has_waves()) return;
@@ -218,7 +219,7 @@ bool Puller::TakeTurn(uint32_t source, size_t width) {
   if (!job_->has_waves()) return true;
   const size_t window =
       std::min<size_t>(width * task_->worker.counters.wave_pullers, kSmallPullsMax);
-  return task_->state.open_pulls.TakeTurn(task_->state.sources.id(source), this,
+  return task_->state.open_pulls.TakeTurn(task_->state.sources.id(source), number_,
                                           std::max<size_t>(window / sources_total_, 1),
                                           host_->Now());
 }

@@ -105,6 +105,7 @@ class Puller {
   Intake* intake_;
 
   PullQueue* queue_;
+  uint64_t number_;  // Among the job's tasks on this worker.
   uint64_t changes_followed_ = 0;
   Instant begun_;
   Instant moved_;
