@@ -60,12 +60,17 @@ void SourceFiles::Mend() {
   for (const File& file : files_) Write(file.path, file.bytes);
 }
 
-// Replaces the C library's realpath, so that these files resolve to themselves. A load stores a
-// hash of each resolved path, and the folder's own name differs from process to process.
+// Replaces the C library's realpath, so that these files and their folder resolve to themselves. A
+// load stores a hash of each resolved path, and the folder's own name differs from process to
+// process.
 char* RealPath(const char* path, char* resolved) __asm__("realpath");
 char* RealPath(const char* path, char* resolved) {
   if (resolved == nullptr && std::string_view(path).starts_with(kFilePrefix)) {
     return access(path, F_OK) == 0 ? strdup(path) : nullptr;
+  }
+  const std::string_view folder = kFilePrefix.substr(0, kFilePrefix.rfind('/'));
+  if (resolved == nullptr && path == fmt::format("{}/.", folder)) {
+    return strndup(folder.data(), folder.size());
   }
   return reinterpret_cast<decltype(&RealPath)>(dlsym(RTLD_NEXT, "realpath"))(path, resolved);
 }
