@@ -246,6 +246,7 @@ Duration Puller::UsualPullAtLeast(Instant now) const {
 // more. If all sources are slow, moving their runs only cuts off the pulls, so each gets as long as
 // has been lost that way.
 bool Puller::IsLate(const Pull& pull, Instant now) const {
+  if (pull.lacks_room && job_->has_waves()) return false;
   const bool may_be_held = job_->has_waves() && !pull.answering;
   const Duration waited = now - pull.asked - (may_be_held ? kRunWait : 0s);
   if (!pull.busy() || waited <= wasted_ + task_->state.slack) return false;
@@ -314,7 +315,7 @@ void Puller::Ask(Pull& pull, std::vector<SlotRange> runs) {
     pull.list_versions.push_back(list.VersionOf(WaveOf(job_->waves(), run.begin)));
   }
   pull.runs = std::move(runs);
-  pull.answering = false;
+  pull.answering = pull.lacks_room = false;
   pull.call.Spawn(
       Call(pull, std::make_unique<OpenPulls::Pull>(task_->state.open_pulls, *host_,
                                                    WorkerId(pull.peer.id()), IsThin(pull.runs))));
@@ -558,7 +559,9 @@ Task<> Puller::Receive(Pull& pull) {
   };
   const auto end = [](Pull* ended) { ended->share_arrived = nullptr; };
   std::unique_ptr<Pull, decltype(end)> arrives(&pull, end);
-  co_await intake_->Receive(call.channel(), reply.bytes());
+  const auto receive = [&](std::span<char> room) { return call->ReceiveData(room); };
+  pull.lacks_room = !co_await intake_->Take(reply.bytes(), receive);
+  if (pull.lacks_room) co_await intake_->Receive(call.channel(), reply.bytes());
   arrives.reset();
   NoteReceived(pull, reply.bytes());
   const pb::Empty acknowledgement;

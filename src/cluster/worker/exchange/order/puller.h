@@ -50,7 +50,8 @@ class Puller {
     bool asked_again = false;
     bool failed = false;
     bool lacks_runs = false;
-    uint64_t bytes = 0;                     // Of its data.
+    bool lacks_room = false;  // Its data waits for this worker's disk, and not for the source.
+    uint64_t bytes = 0;       // Of its data.
     std::function<double()> share_arrived;  // While its data comes.
     TaskGroup call;
 
