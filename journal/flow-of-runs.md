@@ -32,14 +32,15 @@ every worker again.
 - **A new stride through the waves whenever more were needed.** With early splits no wave had closed yet, so the count never rose, and all repeats came at the end with idle links.
 - **Longer queues, and other weights for a sender's speed.** Two more waves in each queue, or no allowance for the next stripe, moved nothing beyond the noise of two seeds.
 - **Treating a late source as a sign of a stuck task.** Workers drop a stuck task after 2 s without a driver. In waves some source is always late, so half of the tasks were lost in a takeover.
+- **Blaming the source for every pull that stands still.** On slow disks a piece waited for room at its receiver, and a sound source lost its runs.
 
 A wrong guess: that senders bound `mixed`. They did at first. In the end the slow receivers' links were full throughout, so their shares were too large.
 
 ## What is left
 
 - **The coordinator.** `full_job --loaded --gb-each 30` keeps its loop busy for 18% of a steady job with 800 workers and 51% with 2,000, on a busy machine. So 4,000 would need all of it.
-  Each worker is called about every 0.4 s, and each run is a task. Handing out several waves by one task, and calling less often, were not tried. With stalls and splits it was 45% with 800.
-- **Large unsteady fleets.** With stand-ins `both` took 1.34 with 200 workers, 1.46 with 400 and 1.91 with 800. Each late split has all passed waves read again, and the disks then bind.
+  Each worker is called about every 0.4 s, and each run is a task. Handing out several waves by one task, and calling less often, were not tried. With stalls and splits it was 59% with 800.
+- **Large unsteady fleets.** With stand-ins `both` took 1.34 with 200 workers, 1.46 with 400 and 1.64 with 800. Each late split has all passed waves read again, and the disks then bind.
 - **A cache has one holder for each block,** and no other worker reads the source in its place. So new machines cannot help to send, and `doubling` is bound by the old ones.
 - **An heir that lacks its piece of one run has the whole wave come again.**
 - Small jobs still make all their runs before any is pulled.
