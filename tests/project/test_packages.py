@@ -174,7 +174,7 @@ def test_the_man_page_has_every_command_and_flag(eshuf):
 @pytest.mark.parametrize(
     ("typed", "offered"),
     [
-        ("eshuf sh", ["shuffle", "share"]),
+        ("eshuf sh", ["shuffle", "show", "share"]),
         ("eshuf dataset ", ["add", "list", "rm", "keep"]),
         ("eshuf dataset add web files --in", ["--in-place"]),
         ("eshuf cluster status --d", ["--dir"]),
