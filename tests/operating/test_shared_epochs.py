@@ -121,7 +121,7 @@ def test_the_removal_of_a_team_without_roots_costs_others_no_epoch(start_cluster
     cluster.run("team", "rm", owner.name)
     assert other.run("cat", job) == b"a\n"
     cluster.workers[0].kill()
-    lost = [*cluster.workers[0].dir.rglob("segment-*"), *cluster.workers[0].dir.rglob("block-*")]
+    lost = [*cluster.workers[0].dir.rglob("s-*"), *cluster.workers[0].dir.rglob("block-*")]
     assert lost
     for path in lost:
         path.unlink()
