@@ -113,6 +113,7 @@ bool SizeRuns(const pb::ExchangeJob& job, const BlockSizes& blocks, WavePlan& pl
   // kernel would write them out. A sample makes no more pulls than all of its input would.
   const bool is_large = job.bytes() / workers > sizing.memory.total_bytes;
   const uint64_t counted_bytes = is_large ? std::max(slot_bytes, blocks.bytes_mean) : slot_bytes;
+  const bool has_thin_pulls = stripe * counted_bytes / workers < kPullBytesMin;
   if (stripe * counted_bytes / workers < kPullBytesMinFromMemory) {
     stripe = DivideUp(workers * kPullBytesMin, counted_bytes);
   }
@@ -129,7 +130,8 @@ bool SizeRuns(const pb::ExchangeJob& job, const BlockSizes& blocks, WavePlan& pl
       std::max<uint64_t>(std::min({sizing.cores / kCoresForEachTask, pull_bytes / kPullBytesWanted,
                                    kTasksAmple / workers}),
                          1);
-  return plan.waves.count() >= kWavesMin;
+  // A short job with such pulls ends sooner as one wave.
+  return plan.waves.count() >= (has_thin_pulls ? kWavesWanted : kWavesMin);
 }
 
 bool SizeTasks(const pb::ExchangeJob& job, WavePlan& plan) {

@@ -92,6 +92,8 @@ TEST(WaveSizing, JobsGoInWavesWhereverTheirPullsStayWorthWhile) {
            Bed{"after a far larger one", 60, 256 * kMB, 2, 200 * kMB, 0, 300, true, 120 * kGB},
            Bed{"it fits, and others fill the links", 60, 256 * kMB, 2, 20 * kMB, 0, 300, true},
            Bed{"many small workers", 800, 64 * kMB, 1, 20 * kMB},
+           Bed{"a short job on them", 200, 64 * kMB, 1, 20 * kMB},
+           Bed{"a long job on them", 200, 64 * kMB, 1, 200 * kMB, 8'000},
            Bed{"a small job", 8, 16 * kGB, 8, 10 * kMB},
            Bed{"short records", 8, 256 * kMB, 2, kGB, 0, 8},
            Bed{"longer ones that fit", 8, 256 * kMB, 2, 200 * kMB, 0, 30},
