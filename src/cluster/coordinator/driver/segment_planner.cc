@@ -35,9 +35,6 @@ constexpr double kFirstShareMax = 0.25;
 // job.
 constexpr double kRedoShareMin = 0.3;
 
-// The held-back places are dealt out after this share of the job.
-constexpr double kDealtAfter = 0.5;
-
 // A worker must be among the slow ones at two checks in a row, which are this share of the job's
 // time apart.
 constexpr double kCheckShare = 0.04;
@@ -521,24 +518,9 @@ void SegmentPlanner::Dispatch(bool may_pull) {
   if (look_at_all && !crew_->Eligible().empty()) Split();
 }
 
-// The last tenth of each task's places is given out only once the speeds are known.
-void SegmentPlanner::HoldBack() {
-  for (CellRange& range : waiting_) {
-    const std::vector<CellRange> units = UnitsOf(range);
-    if (units.size() < 10) continue;
-    const uint32_t end = units[units.size() - (units.size() / 10)].begin;
-    held_back_.push_back({.begin = end, .end = std::exchange(range.end, end)});
-  }
-}
-
 // The shares of workers that are missing or full are split among the others.
 void SegmentPlanner::GiveAllWaiting() {
-  if (!held_back_.empty() && most_done_ >= kDealtAfter) {
-    for (const CellRange range : std::exchange(held_back_, {})) open_.insert(range);
-  }
   if (waiting_.empty()) return;
-  if (most_done_ == 0 && held_back_.empty() && made_.size() == 0 && attempts_->Orders().empty())
-    HoldBack();
   // In rounds, since neighbouring tasks make neighbouring segments.
   for (uint32_t round = 0; round < sizing_.order_tasks_at_once; ++round) {
     for (const Member* worker : crew_->Eligible()) {

@@ -70,9 +70,7 @@ class SegmentPlanner {
   void DropHolder(CellRange cells, WorkerId holder);
 
   [[nodiscard]] bool complete() const { return made_.cells() == cells_wanted_ && open_.empty(); }
-  [[nodiscard]] bool all_given() const {
-    return waiting_.empty() && unowned_.empty() && held_back_.empty();
-  }
+  [[nodiscard]] bool all_given() const { return waiting_.empty() && unowned_.empty(); }
   [[nodiscard]] double fraction() const;
   [[nodiscard]] Duration time_left() const {
     return std::chrono::duration_cast<Duration>(1s * std::min(horizon_, 1e6));
@@ -117,7 +115,6 @@ class SegmentPlanner {
   bool Give(CellRange range, const Member& worker);
   bool GiveWaiting(const Member& worker);
   bool TakeOffer(const Member& worker);
-  void HoldBack();
   void GiveAllWaiting();
   void Start(AttemptId attempt);
 
@@ -139,7 +136,6 @@ class SegmentPlanner {
   std::set<CellRange> open_;       // They have lost a task or a holder, and are not made again yet.
   std::vector<CellRange> unowned_;  // The units of those that no task has, ascending.
 
-  std::vector<CellRange> held_back_;
   Speeds speeds_;
   double capacity_ = 0;                // The cells a second that the workers can do together.
   double horizon_ = 0;                 // The seconds that they need for what is left.
