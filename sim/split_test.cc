@@ -121,7 +121,10 @@ TEST(Split, MachinesThatJoinTakeCellsWithinSeconds) {
   EXPECT_LT(CostOf(JoinSpares).seconds, 2 * kIdealSeconds);
 }
 
+// The job is then too long for the machine to end its task and send its segments to others.
 Task<> GiveNotice(Cluster& cluster) {
+  for (Machine& machine : cluster.machines | std::views::take(kMachines))
+    machine.hardware->link_in.slowness = 2;
   co_await cluster.client.Sleep(2s);
   co_await BeTakenAway(cluster, 0, 60s);
 }

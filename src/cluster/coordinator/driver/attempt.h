@@ -53,6 +53,8 @@ struct Attempt : AttemptId {
   bool unreachable = false;  // Whether the failure is the call's and not the task's.
   uint32_t places_end = 0;   // Of an order task. It is below its id's once the task has been split.
 
+  [[nodiscard]] const AttemptId& id() const { return *this; }
+
   // What an order task is still to make.
   [[nodiscard]] CellRange places() const { return {.begin = range.begin, .end = places_end}; }
 };

@@ -11,16 +11,14 @@
 #include <deque>
 #include <functional>
 #include <set>
-#include <span>
 #include <vector>
 
 #include "cluster/coordinator/driver/attempts.h"
 #include "cluster/coordinator/driver/crew.h"
+#include "cluster/coordinator/driver/forecaster.h"
 #include "cluster/coordinator/driver/made_segments.h"
 #include "cluster/coordinator/driver/plan.h"
 #include "cluster/coordinator/driver/sizing.h"
-#include "cluster/coordinator/driver/speeds.h"
-#include "cluster/coordinator/driver/splits.h"
 #include "cluster/protocol/ids.h"
 
 namespace eshuf {
@@ -32,11 +30,6 @@ struct SegmentGoal {
   // Called with each segment that is kept, as it comes. It may be empty.
   std::function<void(const pb::Segment&)> on_made;
 };
-
-// Longer than any worker should take for its first result: a second, and a poor disk's time.
-inline Duration FirstGuess(const Sizing& sizing) {
-  return 1s + (1s * std::min(sizing.share_bytes, 256 * kMiB) / (4 * kMiB));
-}
 
 class SegmentPlanner {
  public:
@@ -73,9 +66,9 @@ class SegmentPlanner {
   [[nodiscard]] bool all_given() const { return waiting_.empty() && unowned_.empty(); }
   [[nodiscard]] double fraction() const;
   [[nodiscard]] Duration time_left() const {
-    return std::chrono::duration_cast<Duration>(1s * std::min(horizon_, 1e6));
+    return std::chrono::duration_cast<Duration>(1s * std::min(forecaster_.horizon(), 1e6));
   }
-  [[nodiscard]] const Speeds& speeds() const { return speeds_; }
+  [[nodiscard]] const Speeds& speeds() const { return forecaster_.speeds(); }
 
   // The share of the cells that has changed hands.
   [[nodiscard]] double share_moved() const { return 1.0 * cells_moved_ / cells_wanted_; }
@@ -84,15 +77,6 @@ class SegmentPlanner {
   void ForgetAll() { made_.Clear(); }  // Only to be destroyed more quickly.
 
  private:
-  // An outlook, with the workers and tasks that it is of.
-  struct Survey {
-    Outlook outlook;
-    std::vector<const Member*> workers;
-    std::vector<const Attempt*> tasks;
-    std::vector<uint64_t> memory_taken;  // By the tasks of each worker that may be an heir.
-    bool any_is_new = false;             // Some worker has had no task yet.
-  };
-
   void Adopt(const std::vector<WorkerSurvey>& surveys);
   [[nodiscard]] bool CountsAsHolder(WorkerId worker) const;
   void Accept(CellRange range, pb::Segment segment, WorkerId holder);
@@ -103,14 +87,11 @@ class SegmentPlanner {
   [[nodiscard]] bool AreWorkersBusy() const;
   [[nodiscard]] double UnitCells() const;
   [[nodiscard]] std::vector<CellRange> UnitsOf(CellRange range) const;
-  [[nodiscard]] double RescanSeconds() const;
   [[nodiscard]] bool MustHandOn(const Attempt& attempt) const;
-  [[nodiscard]] uint32_t RoomOf(const Member& worker, uint64_t memory_taken) const;
-  [[nodiscard]] Survey LookAhead() const;
   [[nodiscard]] bool MayRedo(const Attempt& attempt) const;
-  void DoubtPassingGaps(Survey& survey);
   void OpenWaitingShare();
   void Split();
+  void StartHeirs(Forecaster::Survey& survey, const Splits& splits);
 
   bool Give(CellRange range, const Member& worker);
   bool GiveWaiting(const Member& worker);
@@ -125,25 +106,17 @@ class SegmentPlanner {
   Sizing sizing_;
   SegmentGoal goal_;
   double cell_bytes_;  // What a cell takes on disk, about.
-  uint32_t cells_wanted_ = 0;
+  uint32_t cells_wanted_;
   uint32_t task_cells_ = 1;  // Of the largest of the goal's ranges.
   size_t fewest_workers_ = crew_->Eligible().size();
   uint64_t cells_moved_ = 0;
-  double cells_wasted_ = 0;  // What tasks had done of the places that they gave up.
 
   MadeSegments made_;
   std::deque<CellRange> waiting_;  // For their first task.
   std::set<CellRange> open_;       // They have lost a task or a holder, and are not made again yet.
   std::vector<CellRange> unowned_;  // The units of those that no task has, ascending.
 
-  Speeds speeds_;
-  double capacity_ = 0;                // The cells a second that the workers can do together.
-  double horizon_ = 0;                 // The seconds that they need for what is left.
-  Instant began_ = fleet_.host.Now();  // With the first task.
-  double most_done_ = 0;               // The share of the work that was done, before any was lost.
-  double lap_ = 0;  // The seconds that all of it takes at that pace, with the waits for senders.
-  Instant next_check_;
-  std::set<WorkerId> slow_;  // At the last check.
+  Forecaster forecaster_;
   bool split_due_ = true;
   Scheduler::Bid bid_;
 };

@@ -103,7 +103,7 @@ void Speeds::Note(const Attempt& attempt) {
   });
   const pb::TaskStatus& status = attempt.status;
   if (seen == track.tasks.end()) {
-    seen = track.tasks.insert(seen, {.task = attempt, .begun = attempt.begun});
+    seen = track.tasks.insert(seen, {.task = attempt.id(), .begun = attempt.begun});
   }
   seen->review = review_;
   News& news = track.news;
