@@ -1,4 +1,4 @@
-# On evenly slow links, workers are taken for late (partly open)
+# On evenly slow links, workers are taken for late
 
 **Found by** the simulator, in 1 of 14 runs with three machines, and by an independent tester (a model), whose job on links of 4 Mbit/s did 79% of its cells twice. The bytes were right.
 
@@ -13,9 +13,9 @@
 
 **What failed.** I first excused a drag of two waves. That left 5 of 48 shapes of job with a wrong verdict, where the present rules leave one. It would also have delayed right verdicts in large clusters, whose waves are long but whose pulls are short.
 
-**Still open.** Of 12 runs on three machines, those with a wrong verdict fell from 9 to 1 with blocks of 2.5 MB, and from 12 to 2 with blocks of 4 MB, or to 5 with longer records. With 4 MB on the slowest links, about one in three remains.
-A third of each task's pieces are its own worker's, and come in bursts, so paces differ by half for a while. No verdict before several pulls' time would end that, but would delay right verdicts by a third of such a job. That was not tried.
+**What remained.** With blocks of 4 MB on the slowest links, one run in three still had a wrong verdict, since a third of each task's pieces are its own worker's and come in bursts.
+[Splits](../splits.md) then replaced these rules. They count how uneven a worker's progress has been, and 40 of 40 such runs do their work once.
 
 **Cost.** Where pulls take over a second, a slow worker is found later by about that time. The tester's run was not repeated on real links.
 
-**Tests.** `WavePaces.ABunchOfPullsThatEndsSoonerOnOthersMakesNoTaskLate` and `SlowLinks.Long*`. `OpenBug.PullsOfAMinuteMakeNoReceiverLate` is expected to fail.
+**Tests.** `SlowLinks.Long*` and `SlowLinks.PullsOfAMinuteMakeNoReceiverLate`.
