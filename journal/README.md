@@ -50,7 +50,8 @@ To understand the design, read the first entry of each group, in this order.
 
 | entry | what it found |
 |---|---|
-| [second-attempts](second-attempts.md) | Repeating late work elsewhere needs no verdict on who is to blame. It replaced [stragglers](stragglers.md) and [slow-machine](slow-machine.md). |
+| [splits](splits.md) | Splitting the task that would end last is the one remedy for a slow, stalled or dead worker. A held-back share costs a steady job a tenth. |
+| [second-attempts](second-attempts.md) | Repeating late work elsewhere needs no verdict on who is to blame. It replaced [stragglers](stragglers.md) and [slow-machine](slow-machine.md), and splits replaced it. |
 | [worker-states](worker-states.md) | One pure function gives every verdict on a worker, and the rest only observe. |
 | [collapse](collapse.md) | Jobs that judged lateness alone made each other late. One budget for extra work ended that. |
 | [overload](overload.md) | Where cores were short, calls that timed out made more work. Waits now grow with the stalls. |
