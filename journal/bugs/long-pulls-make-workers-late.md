@@ -14,7 +14,7 @@
 **What failed.** I first excused a drag of two waves. That left 5 of 48 shapes of job with a wrong verdict, where the present rules leave one. It would also have delayed right verdicts in large clusters, whose waves are long but whose pulls are short.
 
 **What remained.** With blocks of 4 MB on the slowest links, one run in three still had a wrong verdict, since a third of each task's pieces are its own worker's and come in bursts.
-[Splits](../splits.md) then replaced these rules. They count how uneven a worker's progress has been, and 40 of 40 such runs do their work once.
+[Splits](../splits.md) then replaced these rules. They count how uneven a worker's progress has been, and allow for those bursts.
 
 **Cost.** Where pulls take over a second, a slow worker is found later by about that time. The tester's run was not repeated on real links.
 

@@ -38,12 +38,15 @@ constexpr double kMostDone = 0.8;
 // A worker keeps two descriptors open for each segment that it is making.
 constexpr uint64_t kSharesMax = 3;
 
+constexpr uint64_t kWavesInHand = 5;
+
 // A task of one wave sorts and writes only after its pulls. In waves, the pulls of one wave end in
-// bunches.
+// bunches, and a worker has its own pieces of a few waves at once.
 Speeds::Work WorkOf(const pb::ExchangeJob& job, const Sizing& sizing) {
   const double share = 1.0 * job.cells() / sizing.workers_on_time;
+  const double waves_at_once = 0.5 + (1.0 * kWavesInHand / sizing.workers_on_time);
   return {.visible_share = job.has_waves() ? 1 : 0.5,
-          .step = job.has_waves() ? share / job.waves().count() / 2 : 0,
+          .step = job.has_waves() ? share / job.waves().count() * waves_at_once : 0,
           .speed_guess = share / Seconds(FirstGuess(sizing)),
           .stall_guess = FirstGuess(sizing)};
 }

@@ -15,8 +15,6 @@ namespace {
 // A source is late once one puller in this many waits for it.
 constexpr double kPullersForEachVote = 8;
 
-// Without a source's runs, a job in waves loses little, and a job of one wave a share of its work.
-constexpr Duration kWavePatienceMax = 1s;
 constexpr Duration kPatienceMax = 5s;
 
 constexpr Duration kHangPatience = kHealingGraceBesideJobs / 2;
@@ -37,6 +35,7 @@ Stragglers::Stragglers(Fleet fleet, Crew& crew, Duration first_guess, bool keeps
                        bool in_waves)
     : fleet_(fleet),
       crew_(&crew),
+      first_guess_(first_guess),
       runs_({.stall_guess = first_guess}),
       keeps_score_(keeps_score && !in_waves),
       in_waves_(in_waves),
@@ -85,11 +84,11 @@ std::set<WorkerId> Stragglers::Find(std::span<const Attempt* const> under_way,
 // Doing without a machine costs its share of the work so far, so that is worth waiting. Each worker
 // that has been found late adds as much again, or the work that one verdict moves could cause the
 // next.
+// In waves the other senders go on meanwhile, and the first to fill its disk's queue is no slower.
 Duration Stragglers::Patience() const {
+  if (in_waves_) return std::min(first_guess_, kPatienceMax) + crew_->slack();
   const Duration share = (fleet_.host.Now() - began_) / std::max(fleet_.roster.Machines(), 1U);
-  return std::min<Duration>(share * (1 + found_.size()),
-                            in_waves_ ? kWavePatienceMax : kPatienceMax) +
-         crew_->slack();
+  return std::min<Duration>(share * (1 + found_.size()), kPatienceMax) + crew_->slack();
 }
 
 // In waves a task waits to start while its worker has runs that are not sent yet.

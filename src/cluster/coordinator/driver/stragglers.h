@@ -41,6 +41,7 @@ class Stragglers {
 
   Fleet fleet_;
   Crew* crew_;
+  Duration first_guess_;
   Speeds runs_;
   bool keeps_score_;
   bool in_waves_;
