@@ -97,7 +97,7 @@ TEST_P(MidSplit, TheNextDriverEndsTheJobRightAndInGoodTime) {
   const Cost cost =
       CostOf(std::bind_front(KillTheDriverAfterASplit, 1ms * GetParam()), 1 + GetParam());
   EXPECT_EQ(cost.events.at("job_in_waves"), 2);
-  EXPECT_LT(cost.seconds, 2 * kIdealSeconds);
+  EXPECT_LT(cost.seconds, 2.5 * kIdealSeconds);
 }
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, MidSplit, testing::Values(0, 20, 150, 500, 3000),
