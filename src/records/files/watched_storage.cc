@@ -146,7 +146,12 @@ class WatchedLocal final : public Storage {
   }
   std::unique_ptr<FileReader> Open(const pb::InputFile& file) override {
     if (!file.stream() && file.size() <= kSmallFileBytes) {
-      return std::make_unique<SmallFileReader>(file);
+      try {
+        return std::make_unique<SmallFileReader>(file);
+      } catch (const Error& error) {
+        // A bad sector is to fail only the reads that meet it.
+        if (!posix::IsIoError(error.what())) throw;
+      }
     }
     return std::make_unique<WatchedReader>(file);
   }
