@@ -68,6 +68,7 @@ Task<> AnswerPull(WorkerContext& worker, JobState& state, const pb::Pull& reques
            (!request.others_wait() || state.runs.runs_added() == added);
   };
   while (is_held() && host.Now() < asked + kRunWait) {
+    const Counted held = state.runs.HoldPull();
     co_await WaitAtMost(host, state.runs.changed(), asked + kRunWait - host.Now());
     reply = PrepareReply(state, request);
   }

@@ -43,7 +43,7 @@ uint64_t Outbox::unsent_bytes() const {
 }
 
 // A sender whose link stands idle goes on in any case, since those that lack its unsent runs may be
-// waiting for the next one, or be gone.
+// waiting for the next one, or be gone. If nobody asks for a run, they may all just be slow.
 Task<std::unique_ptr<Counted>> Outbox::AwaitPace(uint64_t bytes, uint64_t unsent_bytes_max) {
   Host& host = worker_->host;
   const Semaphore::Permit turn = co_await line_.Acquire();
@@ -51,7 +51,8 @@ Task<std::unique_ptr<Counted>> Outbox::AwaitPace(uint64_t bytes, uint64_t unsent
   unsent_bytes_max_ = unsent_bytes_max;
   while (unsent_bytes() + bytes_being_made_ + (bytes / 2) > unsent_bytes_max) {
     if (pulls_ > 0 || bytes_being_made_ > 0) last_busy_ = host.Now();
-    if (host.Now() - last_busy_ >= kStatusWait || unsent_bytes() + bytes_being_made_ == 0) break;
+    const Duration patience = pulls_held_ > 0 ? kStatusWait : kDeadAfter;
+    if (host.Now() - last_busy_ >= patience || unsent_bytes() + bytes_being_made_ == 0) break;
     co_await WaitAtMost(host, changed_, kReviewInterval);
   }
   co_return std::make_unique<Counted>(bytes_being_made_, bytes);

@@ -61,8 +61,9 @@ class Outbox {
     return runs_.at(slots).appearances;
   }
 
-  // The result is to last for as long as the pull.
+  // Each result is to last for as long as the pull is served, or held.
   [[nodiscard]] Counted BeginPull() { return Counted(pulls_); }
+  [[nodiscard]] Counted HoldPull() { return Counted(pulls_held_); }
   void Acknowledge(SlotRange slots, CellRange places);
 
   [[nodiscard]] uint64_t unsent_bytes() const;
@@ -106,6 +107,7 @@ class Outbox {
   uint64_t bytes_being_made_ = 0;
   uint64_t unsent_bytes_max_ = 0;
   uint64_t pulls_ = 0;
+  uint64_t pulls_held_ = 0;
   Instant last_busy_;
   Semaphore line_{1};
   Signal changed_;
