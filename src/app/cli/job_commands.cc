@@ -201,6 +201,16 @@ void ShowStatus(const Json& job) {
            (job.value("all_copies", false) ? ", and all exist" : " wanted, and not all exist")}};
   if (job.contains("run")) rows.push_back({"run", job["run"]});
   if (job.contains("tokens")) rows.push_back({"tokens", TextAt(job, "tokens")});
+  if (const auto pace = job.find("pace"); pace != job.end()) {
+    rows.push_back(
+        {"rate", fmt::format("{}/s, where the workers could take {}/s",
+                             FormatSize(pace->at("rate")), FormatSize(pace->at("capacity")))});
+    for (const Json& slow : pace->at("slowest")) {
+      rows.push_back(
+          {"slow", fmt::format("{} takes {}/s, and the median worker {}/s", TextAt(slow, "worker"),
+                               FormatSize(slow["speed"]), FormatSize(pace->at("median_speed")))});
+    }
+  }
   for (const Json& phase : job.value("phases", Json::array())) {
     rows.push_back({phase["phase"], fmt::format("{:.3f} s", phase.value("seconds", 0.0))});
   }

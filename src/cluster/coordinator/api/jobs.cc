@@ -88,6 +88,17 @@ nlohmann::json TextsOf(const std::vector<JobId>& jobs) {
   return texts;
 }
 
+nlohmann::json PaceJson(const pb::ExchangePace& pace) {
+  nlohmann::json slowest = nlohmann::json::array();
+  for (const pb::ExchangePace::Worker& worker : pace.slowest()) {
+    slowest.push_back({{"worker", worker.name()}, {"speed", std::llround(worker.speed())}});
+  }
+  return {{"rate", std::llround(pace.rate())},
+          {"capacity", std::llround(pace.capacity())},
+          {"median_speed", std::llround(pace.median_speed())},
+          {"slowest", slowest}};
+}
+
 void AddProgress(const pb::JobProgress& progress, nlohmann::json& json) {
   if (progress.phase().empty()) {
     json.update(
@@ -98,6 +109,7 @@ void AddProgress(const pb::JobProgress& progress, nlohmann::json& json) {
   json.update({{"phase", progress.phase()},
                {"progress", Rounded(done)},
                {"seconds", Rounded(progress.seconds())}});
+  if (progress.has_pace()) json["pace"] = PaceJson(progress.pace());
   if (!progress.waiting_for().empty()) {
     json["waiting_for"] = progress.waiting_for();
   } else if (done >= kFractionForEstimate) {

@@ -74,9 +74,15 @@ function row(cells, bad) {
   return tr;
 }
 
+function paceOf({ pace }) {
+  if (!pace) return "";
+  const slowest = pace.slowest.map(({ worker, speed }) => `${worker} (${size(speed)}/s)`).join(", ");
+  return `, at ${size(pace.rate)}/s of ${size(pace.capacity)}/s${slowest && `; slowest: ${slowest}`}`;
+}
+
 function noteOf(job) {
   if (job.waiting_for) return `waits for ${job.waiting_for}`;
-  if (job.seconds_left !== undefined) return `${Math.ceil(job.seconds_left)} s left`;
+  if (job.seconds_left !== undefined) return `${Math.ceil(job.seconds_left)} s left${paceOf(job)}`;
   return job.error ?? (job.state === "committed" ? `took ${job.seconds} s` : "");
 }
 

@@ -186,21 +186,24 @@ void ExchangeDriver::GiveWayUnlessInputIsNear(ShuffleProgress& progress) {
   throw Error(ErrorKind::kUnavailable, "waited in vain for {}", progress.awaited->what());
 }
 
-std::optional<ExchangePace> ExchangeDriver::MeasuredPace() {
+std::optional<pb::ExchangePace> ExchangeDriver::MeasuredPace() {
   const Speeds& speeds = segments_.speeds();
   if (speeds.cells_seen() == 0) return std::nullopt;
   const double cell_bytes = static_cast<double>(job_.bytes()) / job_.cells();
-  ExchangePace pace{.rate = cell_bytes * speeds.rate(),
-                    .median_speed = cell_bytes * speeds.median()};
+  pb::ExchangePace pace;
+  pace.set_rate(cell_bytes * speeds.rate());
+  pace.set_median_speed(cell_bytes * speeds.median());
   std::multimap<double, const Member*> slow;
   for (const auto& [id, member] : fleet_.roster.members()) {
     if (!member.live || !crew_.TookPart(id)) continue;
     const double speed = speeds.stalled().contains(id) ? 0 : cell_bytes * speeds.Of(id).speed;
-    pace.capacity += speed;
-    if (speed < kSlowShare * pace.median_speed) slow.emplace(speed, &member);
+    pace.set_capacity(pace.capacity() + speed);
+    if (speed < kSlowShare * pace.median_speed()) slow.emplace(speed, &member);
   }
   for (const auto& [speed, member] : slow | std::views::take(kSlowestNamed)) {
-    pace.slowest.push_back({.name = member->name(), .speed = speed});
+    pb::ExchangePace::Worker& worker = *pace.add_slowest();
+    worker.set_name(member->name());
+    worker.set_speed(speed);
   }
   return pace;
 }

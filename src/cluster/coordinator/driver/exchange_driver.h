@@ -62,7 +62,7 @@ class ExchangeDriver {
   void Review();
   void ReviewRoom();
   void GiveWayUnlessInputIsNear(ShuffleProgress& progress);
-  std::optional<ExchangePace> MeasuredPace();
+  std::optional<pb::ExchangePace> MeasuredPace();
   void Report(ShuffleProgress& progress);
   Task<> KeepAlive();
   void TellAll(bool release);

@@ -16,6 +16,7 @@
 #include "cluster/coordinator/documents/packed.h"
 #include "cluster/coordinator/replicas/blocks_wanted.h"
 #include "cluster/protocol/awaited_input.pb.h"
+#include "cluster/protocol/exchange_pace.pb.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/stored.pb.h"
 #include "records/order/number_set.h"
@@ -79,19 +80,6 @@ struct ShuffleSpec {
   bool crowded = false;
 };
 
-// Why an exchange takes its time. Speeds are in bytes a second.
-struct ExchangePace {
-  struct Worker {
-    std::string name;
-    double speed = 0;  // While it is busy. It is 0 while the worker stalls.
-  };
-
-  double rate = 0;      // At which records have lately reached their order tasks.
-  double capacity = 0;  // What the workers could take together, if they never waited for senders.
-  double median_speed = 0;
-  std::vector<Worker> slowest;  // A few that are clearly below the median, the slowest first.
-};
-
 struct ShuffleProgress {
   std::string phase = "planning";           // Then "partitioning", "exchanging" and "committing".
   double fraction = 0;                      // Of the whole job.
@@ -102,7 +90,7 @@ struct ShuffleProgress {
 
   // The workers with notice that the job no longer needs. Its commit counts no copy on them.
   std::set<WorkerId> let_go;
-  std::optional<ExchangePace> pace;  // While the exchange runs, once it has been measured.
+  std::optional<pb::ExchangePace> pace;  // While the exchange runs, once it has been measured.
 
   // Each change of phase, in order. A fault may bring back an earlier phase.
   std::vector<std::pair<std::string, Instant>> entered;

@@ -458,6 +458,7 @@ Task<pb::JobProgress> Dispatcher::WatchHere(const pb::WatchJob& watch) {
     progress.set_waiting_for(driven.progress.waiting_for);
     if (progress.waiting_for().empty()) progress.set_waiting_for(driven.progress.likely_cause);
     progress.mutable_let_go()->Add(driven.progress.let_go.begin(), driven.progress.let_go.end());
+    if (driven.progress.pace) *progress.mutable_pace() = *driven.progress.pace;
     progress.set_seconds(Seconds(host.Now() - driven.began));
   }
   co_return progress;
