@@ -213,6 +213,7 @@ Task<Channel::Sent> Channel::SendFrames(std::span<char> buffer, uint64_t bytes,
     if (plain_frames != SIZE_MAX) packer_->Skipped(frames);
   }
   if (out.left > 0) co_await FinishWrite(out);
+  if (packer_ != nullptr) packer_->CountSent(sent.bytes);
   co_return sent;
 }
 

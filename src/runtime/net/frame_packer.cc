@@ -44,7 +44,7 @@ Task<> FramePacker::InLane(std::function<void(Lane&)> work) {
 }
 
 size_t FramePacker::FramesToSkip(size_t size) {
-  if (size < kFrameBytesMin || size > kFrameBytes) return SIZE_MAX;
+  if (size < kFrameBytesMin || size > kFrameBytes || trials_.plain_is_faster()) return SIZE_MAX;
   if (frames_to_skip_ > 0) return frames_to_skip_;
   return host_->IdleShare() >= kIdleShareToPack ? 0 : SIZE_MAX;
 }

@@ -1,5 +1,5 @@
-// Compresses data frames for the wire, when that pays: the data shrinks, and the machine has cores
-// to spare, which means that something other than they is what it waits for.
+// Compresses data frames for the wire, when that pays: the data shrinks, the machine has cores to
+// spare, and the links have not proved quicker without it.
 #pragma once
 
 #include <algorithm>
@@ -12,6 +12,7 @@
 #include "runtime/base/signal.h"
 #include "runtime/base/task.h"
 #include "runtime/io/host.h"
+#include "runtime/net/packing_trials.h"
 
 namespace eshuf {
 
@@ -27,6 +28,9 @@ class FramePacker {
   // How many frames of this size to send as they are, before asking again. Skipped counts them.
   size_t FramesToSkip(size_t size);
   void Skipped(size_t frames) { frames_to_skip_ -= std::min(frames, frames_to_skip_); }
+
+  // Of all frames, whether they were packed or not, and before that.
+  void CountSent(uint64_t bytes) { trials_.Count(bytes, host_->Now()); }
 
   // Calls `fill`, packs the frame in place if it shrinks, and calls `send` with its size: all on
   // one thread, since each hand-over waits for a busy core.
@@ -46,6 +50,7 @@ class FramePacker {
   Semaphore turns_;
   std::vector<std::unique_ptr<Lane>> lanes_;
   size_t frames_to_skip_ = 0;
+  PackingTrials trials_;
 };
 
 }  // namespace eshuf

@@ -66,5 +66,24 @@ TEST(FramePacker, CompressesOnlyOnAMachineWithTimeToSpare) {
   EXPECT_NEAR(ShareSent(0.9), 0.02, 0.015);
 }
 
+// The share of a minute that is spent without packing, at these rates in bytes a second.
+double ShareWithoutPacking(double packed_rate, double plain_rate) {
+  constexpr int kSteps = 60'000;
+  PackingTrials trials;
+  int plain = 0;
+  for (int step = 0; step < kSteps; ++step) {
+    plain += trials.plain_is_faster() ? 1 : 0;
+    const double rate = trials.plain_is_faster() ? plain_rate : packed_rate;
+    trials.Count(static_cast<uint64_t>(rate / 1000), Instant() + (step * 1ms));
+  }
+  return static_cast<double>(plain) / kSteps;
+}
+
+TEST(PackingTrials, PackOnlyWhereTheLinkBinds) {
+  EXPECT_GT(ShareWithoutPacking(1e9, 3e9), 0.99);
+  EXPECT_LT(ShareWithoutPacking(1e9, 0.4e9), 0.03);
+  EXPECT_EQ(ShareWithoutPacking(50e6, 20e6), 0);
+}
+
 }  // namespace
 }  // namespace eshuf
