@@ -147,22 +147,22 @@ class Trial:
         trainers = Trainers(args, self.cluster) if args.trainers else None
         data_bytes, load_seconds = self.load()
         fleet = self.plan(data_bytes)
-        held = [(x.block_bytes(), fleet[index].speed) for index, x in lab.machines.items()]
-        mean_seconds = sum(size for size, _ in held) / sum(speed for _, speed in held)
-        fullest = max(size / speed for size, speed in held) / mean_seconds
-        if args.load_only:
-            return {"times_the_ideal": fullest, "load_seconds": load_seconds}
         # A cache of files is read again without a link.
         cache_bytes_each = data_bytes / args.workers if args.dataset == "cached-s3" else 0
         ideal = ideal_seconds(self.wire_bytes(data_bytes), fleet, cache_bytes_each)
         limit = ideal + 2 * data_bytes / sum(life.speed for life in fleet[: args.workers])
-        lab.cap(fleet)
         if args.one_command:
             order = [f"--seed={args.seed}", f"--shards={args.shards}"]
             source = f"{self.bucket.storage.root}/in/"
             with lab.playing(fleet, None):
                 seconds = self.export("shuffle", source, *order, "--cluster", "-o")
             return {"times_the_ideal": seconds / limit, "seconds": seconds, "limit_seconds": limit}
+        held = [(x.block_bytes(), fleet[index].speed) for index, x in lab.machines.items()]
+        mean_seconds = sum(size for size, _ in held) / sum(speed for _, speed in held)
+        fullest = max(size / speed for size, speed in held) / mean_seconds
+        if args.load_only:
+            return {"times_the_ideal": fullest, "load_seconds": load_seconds}
+        lab.cap(fleet)
         staying = [x for index, x in lab.machines.items() if fleet[index].destroyed == inf]
         pids = [children(machine.node.pid) for machine in staying]
         with (
