@@ -111,6 +111,7 @@ To understand the design, read the first entry of each group, in this order.
 | [named-runs](named-runs.md) | A job stores its run's name, and the cluster alone says which epochs go. |
 | [object-stores](object-stores.md) | Keys that expire, and stores that differ from MinIO. |
 | [store-to-store](store-to-store.md) | On one machine, a shuffle between stores is bound by CPU time, of which checksums took much. |
+| [one-command](one-command.md) | For one epoch, records stay plain where disks allow, and each shard stays on one worker. |
 
 ## Getting data out
 

@@ -265,7 +265,7 @@ void AddSubmit(CLI::App& app, const std::shared_ptr<Arguments>& arguments) {
   // when the disks cannot hold two copies. See journal/spare-copies.md.
   submit.add_flag("--no-spare", arguments->no_spare,
                   "Keep one copy, to save disk; readers then wait while lost parts are rebuilt");
-  // An export then sends each byte over one link, and not three. It is off because trainers, which
+  // An export then sends each byte over one link, and not two. It is off because trainers, which
   // all read the same stretch of an epoch, would then wait for one worker. Use it for an epoch
   // that is only exported. See journal/one-command.md.
   submit.add_flag("--for-export", arguments->for_export,
