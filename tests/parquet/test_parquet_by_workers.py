@@ -75,7 +75,7 @@ def test_a_reader_that_dies_costs_no_load_and_none_is_left_afterwards(start_clus
             with contextlib.suppress(IndexError, ProcessLookupError):
                 os.kill(readers()[0], signal.SIGKILL)
                 killed = True
-        assert load.wait() == 0
+        assert load.wait() == 0, load.stderr.read()
         return killed
 
     name = next(filter(add_while_a_reader_is_killed, (f"data-{n}" for n in range(20))))

@@ -93,6 +93,8 @@ Task<> WithRoomToRead(WorkerContext& worker, RowsHelpers& helpers, const pb::For
   ReadLimits ample = Ample(format, smallest, worker);
   ReadLimits limits = Frugal(format, ample, worker.memory);
   limits.batch_bytes = ample.batch_bytes = std::min(ample.batch_bytes, batch_bytes_max);
+  // A helper with ample memory that dies may have been killed, so one more is tried.
+  bool may_replace_helper = IsParquet(format);
   for (bool is_frugal = true;;) {
     uint64_t window_bytes = 0;
     const Read noting = [&](UnitOpener open) {
@@ -108,7 +110,7 @@ Task<> WithRoomToRead(WorkerContext& worker, RowsHelpers& helpers, const pb::For
     } else if (window_bytes == 0 && refused && std::exchange(is_frugal, false)) {
       limits.record_bytes_max = ample.record_bytes_max;
       if (IsParquet(format)) limits = ample;
-    } else {
+    } else if (!done.Is(ErrorKind::kNotFound) || !std::exchange(may_replace_helper, false)) {
       co_return done.ThrowIfFailed();
     }
   }
