@@ -90,13 +90,7 @@ bool SizeRuns(const pb::ExchangeJob& job, const BlockSizes& blocks, WavePlan& pl
   const uint64_t readers = blocks.all_stored ? std::min(workers, blocks.homes) : workers;
   const uint64_t slot_bytes = DivideUp(job.bytes(), job.slots());
   const uint64_t slots_each = DivideUp(job.slots(), readers);
-  // A long record keeps its run for longer than others.
-  const uint64_t run_bytes = RunBytesInWaves(sizing.memory, plan.waves) / 8 * 7;
-  const uint64_t for_long =
-      std::min(2 * (blocks.partition_bytes_max -
-                    std::min(blocks.partition_bytes_max, blocks.partition_bytes_mean)),
-               run_bytes / 3);
-  const uint64_t slots_kept = (run_bytes - for_long) / slot_bytes;
+  const uint64_t slots_kept = RunBytesInWaves(sizing.memory, plan.waves) / 8 * 7 / slot_bytes;
   const auto open_wanted = [&] { return sizing.partition_tasks_at_once + kMadeWavesWanted; };
   const auto stripe_max = [&] {
     return std::min((sizing.partition_bytes_max - fixed) / blocks.partition_bytes_mean,
