@@ -64,4 +64,9 @@ else()
   add_test(NAME full_job_unsteady COMMAND full_job --workers 24 --loaded --fleet both)
   add_test(NAME unsteady
     COMMAND unsteady borrowed disks cores spot noticed:3 doubling --workers 8 --seconds 4 --limit 20)
+  # Expected to fail, so it passes while the job does not end. See journal/progress-only-grows.md.
+  add_test(NAME OpenBug.AJobOnACacheEndsWhileMachinesKeepVanishing
+    COMMAND unsteady replaced:2 --workers 8 --seconds 4 --limit 15)
+  set_tests_properties(OpenBug.AJobOnACacheEndsWhileMachinesKeepVanishing
+    PROPERTIES PASS_REGULAR_EXPRESSION "none: the job is running")
 endif()
