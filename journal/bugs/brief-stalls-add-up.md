@@ -7,6 +7,6 @@ takes 95 to 103, where the stalls of any one worker explain 64. It commits.
 
 **Cause.** Only as many waves are open as fit in memory. A stall that outlasts them stops all workers.
 
-**Not fixed.** The others could go on if runs for a receiver that is behind went to disk. That has not been tried.
+**Partly fixed.** Without barriers, [a sender keeps what a stalled receiver lacks](../flow-of-runs.md) and goes on. The job now takes 80 s, and the test asks for 70. What the rest is owed to has not been measured.
 
 **Test.** `OpenBug.BriefStallsOfDifferentWorkersDoNotAddUp` is expected to fail.
