@@ -34,12 +34,16 @@ void HolderNames::Append(const Roster& roster, std::span<const WorkerId> holders
     return std::tuple(holder.host != host, holder.silent, holder.late);
   };
   boost::container::small_vector<Name, 4> others;
+  bool any_is_heard = false;
   for (const WorkerId holder : holders) {
-    if (holder == reader) continue;
     const Name name = NameOf(roster, holder);
+    any_is_heard |= name.size > 0 && !name.silent;
+    if (holder == reader) continue;
     others.insert(std::ranges::upper_bound(others, cost(name), {}, cost), name);
   }
-  for (const Name& name : others) source.append(fields_, name.begin, name.size);
+  for (const Name& name : others) {
+    if (!name.silent || !any_is_heard) source.append(fields_, name.begin, name.size);
+  }
 }
 
 }  // namespace eshuf

@@ -14,7 +14,9 @@ namespace eshuf {
 
 class HolderNames {
  public:
-  // Adds all but the reader to a serialized pb::BlockSource.
+  // Adds the reader's fellow holders to a serialized pb::BlockSource, but silent ones only if none
+  // is heard. A block that the others lack has moved, and a search finds it long before a call to a
+  // vanished machine ends. That call would hold up all of the reader's runs.
   void Append(const Roster& roster, std::span<const WorkerId> holders, WorkerId reader,
               std::string& source);
 
