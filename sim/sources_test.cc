@@ -9,6 +9,8 @@
 
 #include "cluster/client/load/upload.h"
 #include "cluster/coordinator/replicas/claim.h"
+#include "cluster/protocol/load_timing.h"
+#include "cluster/protocol/timing.h"
 #include "runtime/base/bytes.h"
 #include "sim/beds.h"
 #include "sim/script.h"
@@ -78,6 +80,31 @@ Task<> LoseTwoASecondApart(Cluster& cluster, ApiClient& api) {
 
 TEST(Sources, TheSearchForOneMachinesBlocksDoesNotWaitForTheNextToBeLost) {
   EXPECT_EQ(Play(1, {.machines = 8}, LoseTwoASecondApart).violation, "");
+}
+
+Task<> LoseAReaderAtWork(Cluster& cluster, ApiClient& api) {
+  const Records records(kData);
+  const SourceFiles source(records, 100, 1);
+  co_await AddCache(api, source);
+  const auto count_on_reader = [&cluster] {
+    const auto is_there = [](const auto& block) { return block.second.contains(1); };
+    return std::ranges::count_if(PlacesOf(cluster, kAllBlocks), is_there);
+  };
+  Host& host = api.host();
+  Destroy(cluster.machines[0]);
+  TaskGroup job(host);
+  job.Spawn(Shuffle(api, 1));
+  co_await host.Sleep(kDeadAfter - kHeartbeatInterval);
+  for (const auto before = count_on_reader(); count_on_reader() == before;)
+    co_await host.Sleep(1ms);
+  Destroy(cluster.machines[1]);
+  const Instant vanished = host.Now();
+  co_await job.Join();
+  EXPECT_LT(Seconds(host.Now() - vanished), Seconds(kRereadStepPatience));
+}
+
+TEST(Sources, AReaderThatVanishesIsGivenUpOnceItIsMissed) {
+  EXPECT_EQ(Play(1, {.machines = 5}, LoseAReaderAtWork).violation, "");
 }
 
 // Whoever has the dataset's claim reads for all.

@@ -21,6 +21,7 @@ constexpr WorkerId kSilent{3};
 
 TEST(HolderNames, NameASilentHolderOnlyIfNoneIsHeard) {
   TestFleet cluster;
+  cluster.serving.Spawn(cluster.roster.Run());
   cluster.AddWorker(kSilent);
   const Roster& roster = cluster.roster;
   while (roster.IsLive(kSilent) || !roster.IsLive(kReader) || !roster.IsLive(kHeard)) {
