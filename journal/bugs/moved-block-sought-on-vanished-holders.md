@@ -6,4 +6,5 @@ called those for 5 s or more each. Meanwhile it held its one turn to make runs, 
 
 A task now names silent holders only if no holder is heard. Without its block it fails at once, and the driver's search finds the new holder.
 With losses for the first 45 s, and two seeds, the job had not ended after 250 s before, and now ends after 100 and 127 s. A pass takes about 15 s, so much is still lost.
-Each moved block is noticed by its own failed task, and searches are a second apart. That is the likely rest, but it was not measured.
+The rest has another cause, which is not known. Searching for all blocks again at the first such failure cut those failures from 52 to 5 in one pair of runs,
+but the job had not ended after 160 s, against 141 s without it.
