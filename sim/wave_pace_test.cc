@@ -89,5 +89,41 @@ TEST(OpenBug, BriefStallsOfDifferentWorkersDoNotAddUp) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(seconds, 1.35 * 52), "seconds");
 }
 
+Task<> Starve(Cluster& cluster, Process& worker) {
+  while (true) {
+    ++worker.pauses;
+    co_await cluster.client.Sleep(250ms);
+    --worker.pauses;
+    co_await cluster.client.Sleep(15ms);
+  }
+}
+
+Task<> TimeWithStarved(uint32_t starved, double& seconds, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 60'000'000, 1000);
+  TaskGroup faults(cluster.client);
+  for (uint32_t worker = 0; worker < starved; ++worker) {
+    faults.Spawn(Starve(cluster, cluster.Workers()[worker]->process));
+  }
+  seconds = co_await TimeJob(api, "data", "1");
+}
+
+double SecondsOfThreeBeside(uint32_t starved) {
+  ClusterPlan plan = BedNamed("deep").cluster;
+  plan.machines = 3 + starved;
+  plan.worker_memory_bytes = 32'000'000;
+  plan.hardware->link_bytes_per_second = 10'000'000;
+  double seconds = 0;
+  const auto script = std::bind_front(TimeWithStarved, starved, std::ref(seconds));
+  EXPECT_EQ(Play(1, plan, script).violation, "");
+  return seconds;
+}
+
+// Expected to fail, see journal/bugs/starved-workers-set-the-pace.md.
+TEST(OpenBug, WorkersThatHardlyRunDoNotSetThePace) {
+  const double alone = SecondsOfThreeBeside(0);
+  const double seconds = SecondsOfThreeBeside(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(seconds, 1.5 * alone), "seconds");
+}
+
 }  // namespace
 }  // namespace eshuf::sim
