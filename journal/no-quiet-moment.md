@@ -94,3 +94,16 @@ changed coordinators in mid-rescue, for 3.5 s without a copy, because each coord
 | That; any machine's loss ends a plan | 6 of 40 | 7 of 16 |
 
 These counts cannot tell the rows apart, so the trials were committed and taken back. What is untried is a healer that goes on with its old plan while it makes the new one.
+
+## Rescues beside the new exchange
+
+The new exchange lets a slow pull make way for another, and gives a worker several tasks. Both got round the rule of one pull during a rescue.
+These are the simulated runs that lost blocks, with a loss every 7 s beside jobs (`churn_sweep --only 0 7 0 --jobs`, seeds from 1):
+
+| during a rescue | three times the needed capacity | twice |
+|---|---|---|
+| a window of one pull, which slow pulls leave | 8 of 64 | 8 of 16 |
+| **one open pull, however slow** (kept) | 3 of 64 | not run |
+| no pull at all | 0 of 64 | 4 of 16 |
+
+No pull at all is the safest, but the same signal is on whenever losses pile up, so jobs would stand still in steady churn. A signal of its own for last copies would allow it. That is not built.

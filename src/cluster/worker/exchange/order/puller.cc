@@ -299,8 +299,12 @@ bool Puller::Admit(const std::vector<SlotRange>& runs, Window& window) {
   const bool must_wait = job_->has_waves() &&
                          !task_->state.open_pulls.HasRoom(
                              IsThin(runs), kOpenPullsMin + (sources_total_ / kSourcesForEachStall));
+  // Beside a rescue, slow pulls and those of the job's other tasks in waves count too.
+  const bool yields =
+      task_->worker.coordinators.RescuesGoOn() &&
+      (window.taken + window.slow > 0 || !task_->state.open_pulls.HasRoom(/*is_thin=*/false, 1));
   window.is_blocked =
-      must_wait || !intake_->Admits(BytesExpected(SlotsIn(runs)), window.unanswered);
+      must_wait || yields || !intake_->Admits(BytesExpected(SlotsIn(runs)), window.unanswered);
   if (window.is_blocked) return false;
   window.taken += PiecesIn(runs);
   ++window.unanswered;
