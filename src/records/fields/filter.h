@@ -1,0 +1,48 @@
+// Judges records by --where, given their fields from a reader of JSON or of Parquet rows.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "records/fields/expression.h"
+#include "records/fields/field_reader.h"
+
+namespace eshuf {
+
+// For one thread. Its errors are kInvalid, and do not say which record is meant.
+class Filter {
+ public:
+  explicit Filter(std::string_view where);
+  Filter(const Filter&) = delete;
+  Filter& operator=(const Filter&) = delete;
+
+  [[nodiscard]] const std::vector<FieldPath>& fields() const { return expression_.fields; }
+  // One for each field, to be given a record's values before Keeps.
+  [[nodiscard]] std::span<const TextSink> sinks() const { return sinks_; }
+
+  // Throws unless the field is compared only with constants of this type.
+  void RequireType(size_t field, ValueType type) const;
+
+  // As in SQL, a comparison with null is neither true nor false. Throws if the result depends on
+  // a comparison with a field that is missing or has another type.
+  [[nodiscard]] bool Keeps(std::span<const FieldKind> kinds) const;
+
+ private:
+  using Truth = std::optional<bool>;
+
+  [[nodiscard]] Truth Evaluate(const Condition& condition, std::span<const FieldKind> kinds) const;
+  [[nodiscard]] Truth Compare(const Condition& condition, FieldKind kind) const;
+  void RequireType(const Condition& condition, size_t field, ValueType type) const;
+  [[nodiscard]] std::string NameOf(size_t field) const;
+
+  Expression expression_;
+  std::vector<std::string> texts_;  // Of each field: its start, which is longer than any constant.
+  std::vector<TextSink> sinks_;
+};
+
+}  // namespace eshuf
