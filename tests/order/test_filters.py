@@ -36,7 +36,7 @@ def lines_in(folder):
 
 ROWS = b"""\
 {"id": 0, "n": 9007199254740993, "s": "it's", "ok": true, "m": {"a": {"b": 1}}, "a b": 1}
-{"m": {"x": {"a": 1}, "a": {"b": 2}}, "id": 1, "n": 0.30000000000000004, "s": "\\u00e9", "ok": false}
+{"m": {"x": {"a": 1}, "a": {"b": 2}}, "id":1, "n":0.30000000000000004, "s": "\\u00e9", "ok": false}
 
 {"id": 2, "n": NaN, "s": null, "ok": null, "m": null}
 {"id": 3, "x": [{"n": 1}], "n": -Infinity, "s": "", "ok": true, "m": {"a": null}}
