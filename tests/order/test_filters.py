@@ -85,7 +85,7 @@ def test_what_an_expression_keeps(eshuf, tmp_path, where, kept):
         ("(id = 1", "at its end"),
         ("s = 'a", "a closing quote"),
         ("id = 1x", "at `1x`"),
-        ("", "the expression is empty"),
+        ("", "--where is given no value"),
         ("not " * 40 + "id = 1", "nested more than 32 deep"),
         pytest.param(" or ".join(["id = 1"] * 500), "at most 4096 bytes", id="long"),
     ],

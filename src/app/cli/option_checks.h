@@ -45,9 +45,7 @@ inline void AddSelectionOptions(CLI::App& command, std::vector<std::string>& col
   command
       .add_option("--where", where,
                   "Of Parquet or JSON lines, keep only what matches: \"score > 3 and lang = 'en'\"")
-      ->type_name("EXPRESSION")
-      ->check(
-          [](const std::string& text) { return text.empty() ? "the expression is empty" : ""; });
+      ->type_name("EXPRESSION");
 }
 
 inline void AddAllowOption(CLI::App& command, std::vector<std::string>& rules) {
