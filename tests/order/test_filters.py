@@ -2,6 +2,7 @@
 
 import gzip
 import json
+import random
 import subprocess
 import sys
 from pathlib import Path
@@ -94,6 +95,24 @@ def test_a_wrong_expression_is_refused(eshuf, tmp_path, where, cause):
     (source := tmp_path / "a.jsonl").write_bytes(ROWS)
     assert cause in eshuf.fail("shuffle", source, "-o", tmp_path / "out", "--where", where)
     assert not (tmp_path / "out").exists()
+
+
+@pytest.mark.parametrize("ensure_ascii", [False, True])
+def test_long_strings_are_passed_over_whatever_they_hold(eshuf, tmp_path, ensure_ascii):
+    draw = random.Random(1)
+
+    def text():
+        signs = draw.sample(['"', "\\", "\1", "é", "😀", "u", "}", '"s":'], draw.randint(1, 3))
+        return "".join(draw.choices(signs, k=draw.randrange(60)))
+
+    rows = [{"a": text(), "s" + text() + "x": [text()], "s": text(), "n": n} for n in range(5000)]
+    lines = [json.dumps(row, ensure_ascii=ensure_ascii).encode() + b"\n" for row in rows]
+    source = write_records(tmp_path / "a.jsonl", lines)
+    for constant in "\1\1\1", "😀", "\\u":
+        where = f"n >= 10 and s > '{constant}'"
+        eshuf.run("shuffle", source, "-o", out := tmp_path / new_name(), "--where", where)
+        kept = sorted(json.loads(line)["n"] for line in lines_in(out))
+        assert kept == [row["n"] for row in rows[10:] if row["s"] > constant]
 
 
 def test_malformed_lines_and_other_formats_are_refused(eshuf, tmp_path):

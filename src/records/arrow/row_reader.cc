@@ -48,7 +48,7 @@ struct RowPlan {
     }
     std::map<std::string, size_t> firsts;  // Of each column's parts, by its name in the file.
     for (const std::string& name : names) {
-      const std::string& source = SourceColumn(selection, all, name);
+      const std::string source = SourceColumn(selection, all, name);
       firsts[source] = parts.size();
       AddColumn(own, path, source, schema.old_rows());
     }

@@ -189,7 +189,7 @@ Renames KeepColumns(std::span<const std::string> names, const pb::Selection& sel
   schema.mutable_row()->clear_children();
   for (const std::string& name : names) {
     if (kept.contains(name)) throw parquet::ParquetException("--columns names `", name, "` twice");
-    const std::string& source = SourceColumn(selection, all, name);
+    const std::string source = SourceColumn(selection, all, name);
     if (const pb::ParquetField* column = FindChild(all, source)) {
       (*schema.mutable_row()->add_children() = *column).set_name(name);
       kept[name] = source;

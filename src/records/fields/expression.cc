@@ -61,7 +61,9 @@ class Parser {
   Expression Parse() {
     Condition condition = Chain(Kind::kOr, 0);
     if (!Rest().empty()) Expected("`and`, `or` or the end");
-    return {.condition = std::move(condition), .fields = std::move(fields_)};
+    return {.condition = std::move(condition),
+            .fields = std::move(fields_),
+            .text_bytes_max = text_bytes_max_};
   }
 
  private:
@@ -113,6 +115,7 @@ class Parser {
     Comparison comparison{
         .if_less = how.if_less, .if_equal = how.if_equal, .if_greater = how.if_greater};
     if (std::optional<std::string> text = TakeQuoted("'\"")) {
+      text_bytes_max_ = std::max(text_bytes_max_, text->size());
       comparison.text = std::move(*text);
     } else if (const bool is_true = TakeKeyword("true"); is_true || TakeKeyword("false")) {
       comparison.type = ValueType::kBoolean;
@@ -141,6 +144,7 @@ class Parser {
     FieldPath path;
     do {
       path.push_back(Name());
+      text_bytes_max_ = std::max(text_bytes_max_, path.back().size());
     } while (TakeSign("."));
     const size_t index = std::ranges::find(fields_, path) - fields_.begin();
     if (index == fields_.size()) fields_.push_back(std::move(path));
@@ -197,6 +201,7 @@ class Parser {
 
   std::string_view rest_;
   std::vector<FieldPath> fields_;
+  size_t text_bytes_max_ = 0;
 };
 
 }  // namespace

@@ -41,6 +41,7 @@ struct Condition {
 struct Expression {
   Condition condition;
   std::vector<FieldPath> fields;  // Each stands here once.
+  size_t text_bytes_max = 0;      // Of its names and strings.
 };
 
 // Throws kInvalid, and says what it expected where.

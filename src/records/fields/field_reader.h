@@ -54,7 +54,9 @@ class JsonFieldsReader {
   virtual ~JsonFieldsReader() = default;
 
   // `texts` and the result have an entry for each path. The result lasts until the next call.
-  virtual std::span<const FieldKind> Read(RecordBytes& record, std::span<const TextSink> texts) = 0;
+  // Names and strings may be cut after `text_bytes`, and their ends are then not checked.
+  virtual std::span<const FieldKind> Read(std::string_view line, size_t text_bytes,
+                                          std::span<const TextSink> texts) = 0;
 };
 
 // The column must outlive the reader.

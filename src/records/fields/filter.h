@@ -22,6 +22,8 @@ class Filter {
   Filter& operator=(const Filter&) = delete;
 
   [[nodiscard]] const std::vector<FieldPath>& fields() const { return expression_.fields; }
+  // So much of a name or a string decides how it compares.
+  [[nodiscard]] size_t text_bytes() const { return expression_.text_bytes_max + 1; }
   // One for each field, to be given a record's values before Keeps.
   [[nodiscard]] std::span<const TextSink> sinks() const { return sinks_; }
 

@@ -11,6 +11,7 @@
 
 #include "records/fields/field_reader.h"
 #include "records/fields/python_json.h"
+#include "records/fields/short_strings.h"
 
 namespace eshuf {
 namespace {
@@ -193,7 +194,15 @@ class Members final : public JsonFieldsReader {
  public:
   explicit Members(std::vector<FieldPath> paths) : parser_(Options(), std::move(paths)) {}
 
-  std::span<const FieldKind> Read(RecordBytes& record, std::span<const TextSink> texts) override {
+  std::span<const FieldKind> Read(std::string_view line, size_t text_bytes,
+                                  std::span<const TextSink> texts) override {
+    ShortStrings shortened(line, text_bytes);
+    Parse([&] { return shortened.Next(); }, texts);
+    line_.Open(line);
+    return Finish(line_, texts);
+  }
+
+  std::span<const FieldKind> Read(RecordBytes& record, std::span<const TextSink> texts) {
     uint64_t offset = 0;
     const auto as_it_is = [&] {
       const std::string_view bytes = record.From(offset);
@@ -201,6 +210,12 @@ class Members final : public JsonFieldsReader {
       return bytes;
     };
     Parse(as_it_is, texts);
+    return Finish(record, texts);
+  }
+
+ private:
+  // If the parser has failed, the record may be Python's.
+  std::span<const FieldKind> Finish(RecordBytes& record, std::span<const TextSink> texts) {
     if (!parser_.handler().done()) {
       PythonJson mended(record);
       Parse([&] { return mended.Next(); }, texts);
@@ -208,7 +223,6 @@ class Members final : public JsonFieldsReader {
     return parser_.handler().kinds();
   }
 
- private:
   void Parse(const auto& next_bytes, std::span<const TextSink> texts) {
     parser_.reset();
     parser_.handler().Begin(texts);
@@ -220,6 +234,7 @@ class Members final : public JsonFieldsReader {
   }
 
   boost::json::basic_parser<MemberFinder> parser_;
+  RecordBytes line_;
 };
 
 class JsonFieldReader final : public FieldReader {

@@ -31,8 +31,8 @@ void RequireOneSelection(const pb::Format& part, const pb::Format& other) {
               "all parts of a dataset must have the same --where, and rename the same columns");
 }
 
-const std::string& SourceColumn(const pb::Selection& selection, const pb::ParquetField& row,
-                                const std::string& name) {
+std::string SourceColumn(const pb::Selection& selection, const pb::ParquetField& row,
+                         const std::string& name) {
   const auto rename = std::ranges::find(selection.renames(), name, &pb::Selection::Rename::name);
   if (rename == selection.renames().end()) return name;
   const bool has_new_name =

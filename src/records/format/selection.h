@@ -17,7 +17,7 @@ bool HaveOneSelection(const pb::Format& one, const pb::Format& other);
 void RequireOneSelection(const pb::Format& part, const pb::Format& other);  // Throws kInvalid.
 
 // What the column `name` is called in a file that has the columns of `row`.
-const std::string& SourceColumn(const pb::Selection& selection, const pb::ParquetField& row,
-                                const std::string& name);
+std::string SourceColumn(const pb::Selection& selection, const pb::ParquetField& row,
+                         const std::string& name);
 
 }  // namespace eshuf

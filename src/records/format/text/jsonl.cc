@@ -7,6 +7,7 @@
 #include <array>
 
 #include "records/fields/filter.h"
+#include "records/fields/short_strings.h"
 #include "records/format/file_names.h"
 #include "records/format/record_format.h"
 #include "records/format/selection.h"
@@ -34,17 +35,6 @@ enum class Encoding : uint8_t { kLikeUtf8, kShiftJis, kGbk };
 bool BeginsPair(unsigned char byte, Encoding encoding) {
   const bool kana = encoding == Encoding::kShiftJis && byte >= 0xa0 && byte < 0xe0;
   return encoding != Encoding::kLikeUtf8 && byte > 0x80 && !kana;
-}
-
-// Where the quote is that ends the string which `text` is within at `from`, or else the text's
-// size.
-size_t ClosingQuote(std::string_view text, size_t from) {
-  for (size_t quote = 0; (quote = text.find('"', from)) != std::string::npos; from = quote + 1) {
-    const std::string_view before = text.substr(from, quote - from);
-    const size_t backslashes = before.size() - (before.find_last_not_of('\\') + 1);
-    if (backslashes % 2 == 0) return quote;
-  }
-  return text.size();
 }
 
 std::optional<size_t> ValueSize(std::string_view text, Encoding encoding) {
@@ -198,9 +188,8 @@ class JsonlCutter final : public SiftingCutter {
   }
 
   bool Keeps(const Filter& filter, std::string_view line, uint64_t offset) {
-    line_.Open(line);
     try {
-      return filter.Keeps(fields_->Read(line_, filter.sinks()));
+      return filter.Keeps(fields_->Read(line, filter.text_bytes(), filter.sinks()));
     } catch (const Error& error) {
       Refuse(offset, "{}", error.what());
     }
@@ -264,7 +253,6 @@ class JsonlCutter final : public SiftingCutter {
   uint64_t last_line_offset_ = Window::kNoStop;
   std::optional<Filter> filter_;
   std::unique_ptr<JsonFieldsReader> fields_;  // Those of the filter.
-  RecordBytes line_;
 };
 
 class JsonlFormat final : public RecordFormat {
