@@ -17,7 +17,7 @@ namespace {
 
 static_assert(std::numeric_limits<Number>::digits >= 64);
 
-using Kind = Condition::Kind;
+using Kind = Predicate::Kind;
 
 // Parsing and evaluating recurse, on the small stack of a worker's thread.
 constexpr int kDepthMax = 32;
@@ -48,9 +48,9 @@ bool IsInWord(char byte) {
          (byte >= 'A' && byte <= 'Z') || static_cast<unsigned char>(byte) >= 0x80;
 }
 
-Condition Negated(Condition condition) {
-  Condition negation{.kind = Kind::kNot};
-  negation.operands.push_back(std::move(condition));
+Predicate Negated(Predicate predicate) {
+  Predicate negation{.kind = Kind::kNot};
+  negation.operands.push_back(std::move(predicate));
   return negation;
 }
 
@@ -59,16 +59,16 @@ class Parser {
   explicit Parser(std::string_view text) : rest_(text) {}
 
   Expression Parse() {
-    Condition condition = Chain(Kind::kOr, 0);
+    Predicate predicate = Chain(Kind::kOr, 0);
     if (!Rest().empty()) Expected("`and`, `or` or the end");
-    return {.condition = std::move(condition),
+    return {.predicate = std::move(predicate),
             .fields = std::move(fields_),
             .text_bytes_max = text_bytes_max_};
   }
 
  private:
-  Condition Chain(Kind kind, int depth) {
-    Condition chain{.kind = kind};
+  Predicate Chain(Kind kind, int depth) {
+    Predicate chain{.kind = kind};
     do {
       chain.operands.push_back(kind == Kind::kOr ? Chain(Kind::kAnd, depth) : Operand(depth));
     } while (TakeKeyword(kind == Kind::kOr ? "or" : "and"));
@@ -76,18 +76,18 @@ class Parser {
     return std::move(chain.operands.front());
   }
 
-  Condition Operand(int depth) {
+  Predicate Operand(int depth) {
     if (depth > kDepthMax) {
       throw Error(ErrorKind::kInvalid, "--where is nested more than {} deep", kDepthMax);
     }
     if (TakeKeyword("not")) return Negated(Operand(depth + 1));
     if (!TakeSign("(")) return Test(Field());
-    Condition inner = Chain(Kind::kOr, depth + 1);
+    Predicate inner = Chain(Kind::kOr, depth + 1);
     if (!TakeSign(")")) Expected("`and`, `or` or `)`");
     return inner;
   }
 
-  Condition Test(size_t field) {
+  Predicate Test(size_t field) {
     for (const Operator& each : kOperators) {
       if (TakeSign(each.sign)) return Compared(field, each);
     }
@@ -96,14 +96,14 @@ class Parser {
     if (!TakeKeyword(of_null ? "null" : "in")) {
       Expected(of_null ? "`null`" : "=, !=, <, <=, >, >=, `in` or `is null`");
     }
-    Condition test = of_null ? Condition{.kind = Kind::kIsNull, .field = field} : Among(field);
+    Predicate test = of_null ? Predicate{.kind = Kind::kIsNull, .field = field} : Among(field);
     if (negated) return Negated(std::move(test));
     return test;
   }
 
-  Condition Among(size_t field) {
+  Predicate Among(size_t field) {
     if (!TakeSign("(")) Expected("`(`");
-    Condition any{.kind = Kind::kOr};
+    Predicate any{.kind = Kind::kOr};
     do {
       any.operands.push_back(Compared(field, kOperators.front()));
     } while (TakeSign(","));
@@ -111,7 +111,7 @@ class Parser {
     return any;
   }
 
-  Condition Compared(size_t field, const Operator& how) {
+  Predicate Compared(size_t field, const Operator& how) {
     Comparison comparison{
         .if_less = how.if_less, .if_equal = how.if_equal, .if_greater = how.if_greater};
     if (std::optional<std::string> text = TakeQuoted("'\"")) {

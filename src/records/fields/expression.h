@@ -29,17 +29,17 @@ struct Comparison {
   Number number = 0;
 };
 
-struct Condition {
+struct Predicate {
   enum class Kind : uint8_t { kAnd, kOr, kNot, kIsNull, kComparison };
 
   Kind kind = Kind::kAnd;
-  std::vector<Condition> operands{};
+  std::vector<Predicate> operands{};
   size_t field = 0;  // Among the expression's.
   Comparison comparison{};
 };
 
 struct Expression {
-  Condition condition;
+  Predicate predicate;
   std::vector<FieldPath> fields;  // Each stands here once.
   size_t text_bytes_max = 0;      // Of its names and strings.
 };

@@ -9,7 +9,7 @@
 namespace eshuf {
 namespace {
 
-using Kind = Condition::Kind;
+using Kind = Predicate::Kind;
 
 constexpr size_t kTextBytesMax = kExpressionBytesMax;
 
@@ -36,13 +36,13 @@ Filter::Filter(std::string_view where)
 }
 
 void Filter::RequireType(size_t field, ValueType type) const {
-  RequireType(expression_.condition, field, type);
+  RequireType(expression_.predicate, field, type);
 }
 
-void Filter::RequireType(const Condition& condition, size_t field, ValueType type) const {
-  for (const Condition& operand : condition.operands) RequireType(operand, field, type);
-  const Comparison& comparison = condition.comparison;
-  if (condition.kind != Kind::kComparison || condition.field != field || comparison.type == type) {
+void Filter::RequireType(const Predicate& predicate, size_t field, ValueType type) const {
+  for (const Predicate& operand : predicate.operands) RequireType(operand, field, type);
+  const Comparison& comparison = predicate.comparison;
+  if (predicate.kind != Kind::kComparison || predicate.field != field || comparison.type == type) {
     return;
   }
   throw Error(ErrorKind::kInvalid, "`{}` is {}, but --where compares it with {}, `{:.40}`",
@@ -50,27 +50,27 @@ void Filter::RequireType(const Condition& condition, size_t field, ValueType typ
 }
 
 bool Filter::Keeps(std::span<const FieldKind> kinds) const {
-  return Evaluate(expression_.condition, kinds) == true;
+  return Evaluate(expression_.predicate, kinds) == true;
 }
 
-Filter::Truth Filter::Evaluate(const Condition& condition, std::span<const FieldKind> kinds) const {
-  if (condition.kind == Kind::kNot) {
-    const Truth operand = Evaluate(condition.operands.front(), kinds);
+Filter::Truth Filter::Evaluate(const Predicate& predicate, std::span<const FieldKind> kinds) const {
+  if (predicate.kind == Kind::kNot) {
+    const Truth operand = Evaluate(predicate.operands.front(), kinds);
     return operand.has_value() ? Truth(!*operand) : std::nullopt;
   }
-  if (condition.operands.empty()) {
-    const FieldKind kind = kinds[condition.field];
+  if (predicate.operands.empty()) {
+    const FieldKind kind = kinds[predicate.field];
     if (kind == FieldKind::kMalformed) {
       throw Error(ErrorKind::kInvalid,
                   "this record is malformed or nested too deeply before the end of `{}`",
-                  NameOf(condition.field));
+                  NameOf(predicate.field));
     }
-    if (condition.kind == Kind::kComparison) return Compare(condition, kind);
+    if (predicate.kind == Kind::kComparison) return Compare(predicate, kind);
     return kind == FieldKind::kNull || kind == FieldKind::kMissing;
   }
-  const bool decisive = condition.kind == Kind::kOr;
+  const bool decisive = predicate.kind == Kind::kOr;
   Truth result = !decisive;
-  for (const Condition& operand : condition.operands) {
+  for (const Predicate& operand : predicate.operands) {
     const Truth truth = Evaluate(operand, kinds);
     if (truth == decisive) return decisive;
     if (!truth.has_value()) result.reset();
@@ -78,8 +78,8 @@ Filter::Truth Filter::Evaluate(const Condition& condition, std::span<const Field
   return result;
 }
 
-Filter::Truth Filter::Compare(const Condition& condition, FieldKind kind) const {
-  const size_t field = condition.field;
+Filter::Truth Filter::Compare(const Predicate& predicate, FieldKind kind) const {
+  const size_t field = predicate.field;
   const std::string& text = texts_[field];
   if (kind == FieldKind::kNull) return std::nullopt;
   if (kind == FieldKind::kMissing) {
@@ -93,8 +93,8 @@ Filter::Truth Filter::Compare(const Condition& condition, FieldKind kind) const 
                 "`{}` is an array, an object or an overlong number, which --where cannot compare",
                 NameOf(field));
   }
-  RequireType(condition, field, TypeOf(kind));
-  const Comparison& comparison = condition.comparison;
+  RequireType(predicate, field, TypeOf(kind));
+  const Comparison& comparison = predicate.comparison;
   const std::partial_ordering order = comparison.type == ValueType::kNumber
                                           ? NumberOf(text) <=> comparison.number
                                           : text <=> comparison.text;

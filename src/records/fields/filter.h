@@ -37,9 +37,9 @@ class Filter {
  private:
   using Truth = std::optional<bool>;
 
-  [[nodiscard]] Truth Evaluate(const Condition& condition, std::span<const FieldKind> kinds) const;
-  [[nodiscard]] Truth Compare(const Condition& condition, FieldKind kind) const;
-  void RequireType(const Condition& condition, size_t field, ValueType type) const;
+  [[nodiscard]] Truth Evaluate(const Predicate& predicate, std::span<const FieldKind> kinds) const;
+  [[nodiscard]] Truth Compare(const Predicate& predicate, FieldKind kind) const;
+  void RequireType(const Predicate& predicate, size_t field, ValueType type) const;
   [[nodiscard]] std::string NameOf(size_t field) const;
 
   Expression expression_;
