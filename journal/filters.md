@@ -30,6 +30,6 @@ These are medians of three alternating runs against no filter, on a busy machine
 | JSON lines, 200 MB, texts of 200 bytes | load | 1.16 | 1.17 | 0.75 |
 
 The parser unescapes every string, at about 350 MB/s for this text. So it is now given only as much of each string as the longest name or constant needs, and `memchr` finds the closing quote.
-Parquet's load costs 1.00 with texts of 3 kB, and 1.09 with those of 200 bytes. A column that is kept is judged from the row's own bytes, and is not decoded twice. Row groups are not skipped by their statistics.
+Parquet's load costs 1.00 with texts of 3 kB, and 1.09 to 1.12 with those of 200 bytes. A column that is kept is judged from the row's own bytes, and is not decoded twice. Row groups are not skipped by their statistics.
 
 **Renames** are written `OLD as NEW`, since `=` leaves the direction in doubt. A file that lacks the old name keeps its column of the new one, so that one flag serves the local command's mixed inputs.
