@@ -54,7 +54,7 @@ def test_a_stored_cluster_opens_whole(stored, tmp_path):
     assert {path: path.read_bytes() for path in lasting} == lasting
     identities = [path.read_bytes() for path in stored.folder.glob("worker-*/identity")]
     assert [struct.unpack("<8xI4x", identity) for identity in identities] == [(7,)] * 3
-    assert len(list(stored.folder.glob("worker-*/version-8"))) == 3
+    assert len(list(stored.folder.glob("worker-*/version-7"))) == 3
     assert json.loads((stored.folder / "settings.json").read_text())["version"] == 3
 
 

@@ -36,7 +36,6 @@ struct AuditArguments {
   std::vector<std::string> inputs;
   std::string format;
   std::vector<std::string> columns;
-  std::string where;
   std::vector<std::string> exclude;
   NumberSets long_lists;
   std::string heat_map;
@@ -154,11 +153,11 @@ bool Explains(const AuditArguments& arguments, const Inputs& inputs, const Manif
 
 void AuditAgainstInputs(const AuditArguments& arguments, const Manifest& manifest,
                         const pb::Format& format, const RecordSource& output) {
-  Inputs inputs = ListSources(
-      arguments.inputs, arguments.format.empty() ? manifest.format : arguments.format,
-      Selecting(arguments.columns, arguments.where, {.rules = {.mode = RuleOptions::Mode::kOff}}));
+  Inputs inputs =
+      ListSources(arguments.inputs, arguments.format.empty() ? manifest.format : arguments.format,
+                  {.rules = {.mode = RuleOptions::Mode::kOff}, .columns = arguments.columns});
   AcceptAsTheyAre(inputs);
-  if (IsParquet(format)) inputs.format.set_header(format.header());  // For the version of its rows.
+  if (IsParquet(format)) inputs.format = format;  // For the version of its rows.
   // The inputs may have been loaded together, or each as a dataset or a part.
   if (inputs.namesakes_apart && !Explains(arguments, inputs, manifest, output)) {
     CountNamesakesWithinSources(inputs);
@@ -237,7 +236,7 @@ void AddAuditCommand(CLI::App& app) {
   command->add_option("--input", arguments->inputs,
                       "What was shuffled, in the same order. A job needs none");
   command->add_option("--format", arguments->format, "Of the input. Default: the manifest's");
-  AddSelectionOptions(*command, arguments->columns, arguments->where);
+  AddColumnsOption(*command, arguments->columns);
   command
       ->add_option("--exclude", arguments->exclude,
                    "For a folder: the excluded records, if they are too many for its manifest")

@@ -96,7 +96,6 @@ class HelpedReader final : public UnitReader {
       throw Error(static_cast<ErrorKind>(told.failure_kind()), "{}", told.failure());
     }
     file_bytes_read_ = told.file_bytes_read();
-    skipped_.filtered_out = told.records_filtered_out();
     *has_ended_ = told.origins().empty();
     if (*has_ended_) return std::nullopt;
     RecordBatch batch;
@@ -114,7 +113,7 @@ class HelpedReader final : public UnitReader {
     return batch;
   }
 
-  [[nodiscard]] Skipped skipped() const override { return skipped_; }
+  [[nodiscard]] Skipped skipped() const override { return {}; }
   [[nodiscard]] uint64_t file_bytes_read() const override { return file_bytes_read_; }
 
  private:
@@ -130,7 +129,6 @@ class HelpedReader final : public UnitReader {
   int socket_;
   bool* has_ended_;
   uint64_t file_bytes_read_ = 0;
-  Skipped skipped_;
 };
 
 ReadLimits LimitsOf(const pb::RowsWanted& wanted) {
@@ -151,7 +149,6 @@ pb::RowsBatch SendRows(const pb::RowsWanted& wanted, std::span<char> buffer) {
     const std::optional<RecordBatch> batch = reader->Next();
     pb::RowsBatch told;
     told.set_file_bytes_read(reader->file_bytes_read());
-    told.set_records_filtered_out(reader->skipped().filtered_out);
     if (!batch) return told;
     told.set_bytes(batch->bytes.size());
     for (const RecordBatch::Origin& origin : batch->origins) {
