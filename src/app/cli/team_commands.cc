@@ -25,6 +25,7 @@ struct Arguments {
   std::optional<std::string> stored_max;
   std::optional<uint64_t> jobs_max;
   std::optional<uint64_t> rate_max;
+  std::optional<uint64_t> weight;
   bool read_only = false;
   std::string label;
   std::optional<uint64_t> expire_after_seconds;
@@ -46,6 +47,7 @@ Json SettingsOf(const Arguments& arguments) {
   if (arguments.stored_max) settings["stored_bytes_max"] = ParseSize(*arguments.stored_max);
   if (arguments.jobs_max) settings["jobs_max"] = *arguments.jobs_max;
   if (arguments.rate_max) settings["requests_per_second_max"] = *arguments.rate_max;
+  if (arguments.weight) settings["weight"] = *arguments.weight;
   return settings;
 }
 
@@ -126,6 +128,7 @@ void ShowToken(const Json& issued) {
 void ShowTeam(const Json& team) {
   PrintTable({{"team", team["name"]},
               {"roots", Joined(team["roots"], "none")},
+              {"weight", TextAt(team, "weight")},
               {"quota of bytes", StoredMax(team)},
               {"quota of jobs", JobsMax(team)},
               {"requests a second", TextAt(team, "requests_per_second_max")}});
@@ -133,10 +136,10 @@ void ShowTeam(const Json& team) {
 
 void ShowTeams(const Json& listing) {
   std::vector<std::vector<std::string>> rows = {
-      {"TEAM", "STORED", "QUOTA", "JOBS", "QUOTA", "STATE", "ROOTS"}};
+      {"TEAM", "STORED", "QUOTA", "JOBS", "QUOTA", "WEIGHT", "STATE", "ROOTS"}};
   for (const Json& team : listing["teams"]) {
     rows.push_back({team["name"], FormatSize(team["stored_bytes"]), StoredMax(team),
-                    TextAt(team, "jobs"), JobsMax(team),
+                    TextAt(team, "jobs"), JobsMax(team), TextAt(team, "weight"),
                     team.value("closed", false) ? "closed" : "open",
                     Joined(team["roots"], "none")});
   }
@@ -219,6 +222,10 @@ CLI::App& TakeSettings(CLI::App& command, Arguments& arguments) {
       .add_option("--max-rate", arguments.rate_max,
                   "Requests a second at each coordinator; by default 5000")
       ->transform(WholeNumber(0, UINT32_MAX));
+  command
+      .add_option("--weight", arguments.weight,
+                  "Its share of the workers among teams; by default 1")
+      ->transform(WholeNumber(1, UINT32_MAX));
   return command;
 }
 
@@ -240,7 +247,7 @@ void AddTeamCommands(CLI::App& app) {
     return AddApiCommand(team, name, summary, arguments, ask, show);
   };
   TakeSettings(add("add", "Add a team; prints its first token", Add, ShowToken), *arguments);
-  TakeSettings(add("set", "Change a team's roots or limits", Set, ShowTeam), *arguments)
+  TakeSettings(add("set", "Change a team's roots, limits or weight", Set, ShowTeam), *arguments)
       .add_flag("--no-roots", arguments->no_roots, "Take all its roots away")
       ->excludes("--root");
   add("list", "List teams with what they use", List, ShowTeams);

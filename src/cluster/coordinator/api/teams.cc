@@ -20,6 +20,7 @@ namespace eshuf {
 namespace {
 
 constexpr uint64_t kJobsQuotaMax = 10'000;
+constexpr uint64_t kWeightMax = 1000;
 constexpr uint64_t kRateMax = 1'000'000;
 constexpr uint64_t kTokenSecondsMax = 100ULL * 365 * 24 * 3600;
 constexpr size_t kLabelBytesMax = 200;
@@ -30,12 +31,14 @@ nlohmann::json Describe(const pb::TeamRecord& team) {
           {"roots", team.roots()},
           {"stored_bytes_max", team.stored_bytes_max()},
           {"jobs_max", team.jobs_max()},
+          {"weight", std::max(team.weight(), 1U)},
           {"requests_per_second_max", RequestsPerSecondMax(team)}};
 }
 
 // Changes what the body names, and nothing else. Returns as SetGrants does.
 Task<MetaTransaction> ApplySettings(const nlohmann::json& body, pb::TeamRecord& team, Host& host) {
-  CheckFields(body, {"name", "roots", "stored_bytes_max", "jobs_max", "requests_per_second_max"});
+  CheckFields(
+      body, {"name", "roots", "stored_bytes_max", "jobs_max", "requests_per_second_max", "weight"});
   MetaTransaction ended;
   if (auto roots = TextsField(body, "roots")) {
     co_await host.Offload([&] {
@@ -47,6 +50,7 @@ Task<MetaTransaction> ApplySettings(const nlohmann::json& body, pb::TeamRecord& 
       NumberField(body, "stored_bytes_max", 0, std::numeric_limits<int64_t>::max())
           .value_or(team.stored_bytes_max()));
   team.set_jobs_max(NumberField(body, "jobs_max", 0, kJobsQuotaMax).value_or(team.jobs_max()));
+  team.set_weight(NumberField(body, "weight", 1, kWeightMax).value_or(team.weight()));
   team.set_requests_per_second_max(NumberField(body, "requests_per_second_max", 0, kRateMax)
                                        .value_or(team.requests_per_second_max()));
   co_return ended;

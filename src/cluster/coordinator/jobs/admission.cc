@@ -6,6 +6,7 @@
 #include <numeric>
 #include <set>
 #include <string_view>
+#include <tuple>
 #include <utility>
 
 #include "cluster/coordinator/driver/replicator.h"
@@ -45,6 +46,36 @@ constexpr uint64_t kDocumentBytesForEachShard = 16;
 constexpr size_t kCopiesTold = 8;  // More are judged as this many.
 
 bool IsRunning(const pb::JobRecord& job) { return job.state() == pb::JobRecord::RUNNING; }
+
+// Whether `other` is of the job's team, and is not passed by it.
+bool GoesBefore(const pb::JobRecord& other, const pb::JobRecord& job) {
+  return other.team() == job.team() && other.priority() >= job.priority();
+}
+
+// How far a job moves its team's turn on.
+uint64_t CostOf(const pb::JobRecord& job) {
+  return (BytesAsStored(job) + kJobCostBytes) / std::max(job.team_weight(), 1U);
+}
+
+// The queued jobs with the turns at which they are due, in that order.
+std::vector<Verdict> LineUp(JobQueue queue, ServedTurns served) {
+  NoteServed(queue, served);
+  std::vector<Verdict> line;
+  for (const pb::JobRecord* job : queue) {
+    if (!IsRunning(*job)) line.push_back({.job = job, .kind = Verdict::kBusy, .turn = job->turn()});
+  }
+  std::ranges::sort(line, {}, [](const Verdict& one) {
+    return std::tuple(-one.job->priority(), one.turn, one.job->id());
+  });
+  for (Verdict& one : line) {
+    const auto last = served.find(one.job->team());
+    if (last == served.end()) continue;
+    one.turn = last->second = std::max(one.turn, last->second + CostOf(*one.job));
+  }
+  std::ranges::sort(line, {},
+                    [](const Verdict& one) { return std::pair(one.turn, one.job->id()); });
+  return line;
+}
 
 // Copies cannot all go to the few machines that have the most room.
 std::vector<uint64_t> LargestOutputs(std::vector<uint64_t> room_by_machine) {
@@ -99,7 +130,8 @@ bool HasHeardOfAll(const Roster& roster) {
 class Room {
  public:
   Room(JobQueue queue, Capacity capacity) : capacity_(std::move(capacity)) {
-    for (const pb::JobRecord* job : queue) ++jobs_by_team_[job->team()];
+    for (const pb::JobRecord* job : queue) priorities_[job->team()].push_back(job->priority());
+    for (auto& [team, priorities] : priorities_) std::ranges::sort(priorities, std::greater());
   }
 
   void Admit(const pb::JobRecord& job) {
@@ -132,7 +164,8 @@ class Room {
   // nothing of a far smaller one. So that much counts against it, and no size can keep another out.
   //
   // A team with nothing running may go beyond the window by half. Long queues would keep that
-  // filled too, so together they stay within the window.
+  // filled too, so together they stay within the window. For either rule, a job's team has no jobs
+  // of lower priority.
   bool FitsWindow(const pb::JobRecord& job) {
     const uint64_t bytes = BytesAsStored(job) + kJobCostBytes;
     const uint64_t window =
@@ -142,7 +175,7 @@ class Room {
     uint64_t of_long_queues = 0;
     bool has_none = true;
     for (const pb::JobRecord* other : running_) {
-      has_none &= other->team() != job.team();
+      has_none &= !GoesBefore(*other, job);
       const uint64_t other_bytes = BytesAsStored(*other) + kJobCostBytes;
       if (2 * other_bytes < bytes) continue;
       const uint64_t counted =
@@ -162,11 +195,12 @@ class Room {
   }
 
   [[nodiscard]] bool HasLongQueue(const pb::JobRecord& job) const {
-    return jobs_by_team_.at(job.team()) > kFewJobs;
+    const std::vector<int32_t>& priorities = priorities_.at(job.team());
+    return std::ssize(priorities) > kFewJobs && priorities[kFewJobs] >= job.priority();
   }
 
   Capacity capacity_;
-  std::map<std::string_view, ptrdiff_t> jobs_by_team_;
+  std::map<std::string_view, std::vector<int32_t>> priorities_;  // By team, highest first.
   std::vector<const pb::JobRecord*> running_;
   std::set<std::string_view> teams_refused_;
   uint64_t least_refused_bytes_ = UINT64_MAX;
@@ -243,35 +277,53 @@ uint64_t InputDiskBytes(std::span<const StoredDataset> inputs, uint32_t copies) 
 uint64_t NextTurn(JobQueue queue, const pb::JobRecord& job) {
   uint64_t after = 0;
   for (const pb::JobRecord* other : queue) {
-    if (IsRunning(*other) || other->team() == job.team()) after = std::max(after, other->turn());
+    if (IsRunning(*other) || GoesBefore(*other, job)) after = std::max(after, other->turn());
   }
-  return after + BytesAsStored(job) + kJobCostBytes;
+  return after + CostOf(job);
 }
 
-std::vector<Verdict> Judge(JobQueue queue, const Capacity& capacity) {
-  Room room(queue, capacity);
-  std::vector<const pb::JobRecord*> queued;
+void NoteServed(JobQueue queue, ServedTurns& served) {
+  ServedTurns next;
   for (const pb::JobRecord* job : queue) {
-    if (IsRunning(*job)) {
-      room.Admit(*job);
-      room.CountAsWriting(*job);
-    } else {
-      queued.push_back(job);
-    }
+    if (const auto known = served.find(job->team()); known != served.end()) next.insert(*known);
+    if (job->priority() != 0) next.try_emplace(job->team(), 0);
   }
-  std::ranges::sort(queued, {}, [](auto* job) { return std::pair(job->turn(), job->id()); });
-  std::vector<Verdict> verdicts;
-  size_t ahead = queue.size() - queued.size();
-  for (const pb::JobRecord* job : queued) {
-    verdicts.push_back({job, room.Consider(*job), ahead++});
-    if (verdicts.back().kind == Verdict::kStart) room.Admit(*job);
+  for (auto& [team, turn] : next) {
+    uint64_t running = 0;
+    uint64_t next_of_others = UINT64_MAX;
+    for (const pb::JobRecord* job : queue) {
+      if (IsRunning(*job)) {
+        running = std::max(running, job->turn());
+        if (job->team() == team) turn = std::max(turn, job->turn());
+      } else if (job->team() != team) {
+        next_of_others = std::min(next_of_others, job->turn());
+      }
+    }
+    // Turns begin again from 0 once a line is empty, and the caller may have missed that moment.
+    turn = std::min(turn, std::max(running, next_of_others));
+  }
+  served = std::move(next);
+}
+
+std::vector<Verdict> Judge(JobQueue queue, const Capacity& capacity, ServedTurns served) {
+  Room room(queue, capacity);
+  for (const pb::JobRecord* job : queue) {
+    if (!IsRunning(*job)) continue;
+    room.Admit(*job);
+    room.CountAsWriting(*job);
+  }
+  std::vector<Verdict> verdicts = LineUp(queue, std::move(served));
+  for (size_t ahead = queue.size() - verdicts.size(); Verdict & verdict : verdicts) {
+    verdict.kind = room.Consider(*verdict.job);
+    verdict.ahead = ahead++;
+    if (verdict.kind == Verdict::kStart) room.Admit(*verdict.job);
   }
   return verdicts;
 }
 
 Priority PriorityOf(const pb::JobRecord& job, JobQueue all) {
-  const auto of_team = [&job](const pb::JobRecord* other) { return other->team() == job.team(); };
-  const bool awaited = !job.large() && std::ranges::count_if(all, of_team) <= kFewJobs;
+  const auto counts = [&job](const pb::JobRecord* other) { return GoesBefore(*other, job); };
+  const bool awaited = !job.large() && std::ranges::count_if(all, counts) <= kFewJobs;
   return awaited ? Priority::kInteractive : Priority::kBatch;
 }
 

@@ -5,6 +5,9 @@
 // a job's turn is its size added to the later of the turn now being served and its team's last one
 // (self-clocked fair queueing). So teams get equal shares of bytes, a small job passes a large one
 // of another team, and since the turn being served keeps rising, every job's turn comes.
+//
+// A team's weight divides its jobs' sizes. A job passes its team's queued jobs of lower priority,
+// whose turns move back by its size, so that other teams lose nothing by it.
 #pragma once
 
 #include <cstddef>
@@ -68,6 +71,13 @@ using JobQueue = std::span<const pb::JobRecord* const>;
 
 uint64_t NextTurn(JobQueue queue, const pb::JobRecord& job);
 
+// For the teams in a line that use priorities: the turn of the last job that each has started. The
+// jobs that it passed still have their early turns in their records.
+using ServedTurns = std::map<std::string, uint64_t>;
+
+// Call it whenever the line has changed.
+void NoteServed(JobQueue queue, ServedTurns& served);
+
 inline uint32_t TimesOutOfRoom(const pb::JobRecord& job) {
   return job.gave_way() - job.input_waits();
 }
@@ -86,14 +96,15 @@ struct Verdict {
 
   const pb::JobRecord* job;
   Kind kind;
-  size_t ahead;  // Jobs that run, or wait with an earlier turn.
+  size_t ahead;       // Jobs that run, or wait with an earlier turn.
+  uint64_t turn = 0;  // Later than its record says if it was passed. It starts with this one.
 };
 
 // One for each queued job, in order of turn.
-std::vector<Verdict> Judge(JobQueue queue, const Capacity& capacity);
+std::vector<Verdict> Judge(JobQueue queue, const Capacity& capacity, ServedTurns served = {});
 
 // A small job goes first in every queue, unless it is one of a long queue of its team's among
-// `all`.
+// `all`. Jobs of lower priority do not count.
 Priority PriorityOf(const pb::JobRecord& job, JobQueue all);
 
 // What the job waits for, for people.
