@@ -16,7 +16,7 @@ namespace {
 
 using nlohmann::json;
 
-constexpr int kSweepJobs = 24;
+constexpr int kSweepJobs = 16;
 
 Task<json> Submit(ApiClient& api, std::string dataset, int seed, int priority) {
   const json request{
@@ -65,11 +65,11 @@ Task<> PassASweep(Case test, Cluster& cluster, ApiClient& api) {
 
   last = co_await Committed(api, last);
   const double seconds = Seconds(cluster.client.Now() - asked);
+  testing::Test::RecordProperty(
+      "seconds", fmt::format("urgent {:.2f}, sweep {:.2f}", urgent_seconds, seconds));
   EXPECT_GT(seconds, 4 * urgent_seconds);
   EXPECT_NEAR(last.at("seconds_queued").get<double>() + last.at("seconds").get<double>(), seconds,
               2);
-  fmt::print("FIG passed_by {} urgent {} own {} last {} {}\n", passed_by, urgent_seconds,
-             urgent.dump(), seconds, last.dump());
 }
 
 void Check(const Case& test) {

@@ -26,6 +26,7 @@ struct Arguments {
   std::optional<uint64_t> jobs_max;
   std::optional<uint64_t> rate_max;
   std::optional<uint64_t> weight;
+  std::optional<std::string> role;
   bool read_only = false;
   std::string label;
   std::optional<uint64_t> expire_after_seconds;
@@ -48,6 +49,7 @@ Json SettingsOf(const Arguments& arguments) {
   if (arguments.jobs_max) settings["jobs_max"] = *arguments.jobs_max;
   if (arguments.rate_max) settings["requests_per_second_max"] = *arguments.rate_max;
   if (arguments.weight) settings["weight"] = *arguments.weight;
+  if (arguments.role) settings["role"] = *arguments.role;
   return settings;
 }
 
@@ -136,11 +138,11 @@ void ShowTeam(const Json& team) {
 
 void ShowTeams(const Json& listing) {
   std::vector<std::vector<std::string>> rows = {
-      {"TEAM", "STORED", "QUOTA", "JOBS", "QUOTA", "WEIGHT", "STATE", "ROOTS"}};
+      {"TEAM", "STORED", "QUOTA", "JOBS", "QUOTA", "WEIGHT", "ROLE", "STATE", "ROOTS"}};
   for (const Json& team : listing["teams"]) {
     rows.push_back({team["name"], FormatSize(team["stored_bytes"]), StoredMax(team),
                     TextAt(team, "jobs"), JobsMax(team), TextAt(team, "weight"),
-                    team.value("closed", false) ? "closed" : "open",
+                    TextAt(team, "role"), team.value("closed", false) ? "closed" : "open",
                     Joined(team["roots"], "none")});
   }
   PrintTable(rows);
@@ -246,7 +248,9 @@ void AddTeamCommands(CLI::App& app) {
   const auto add = [&](const char* name, const char* summary, auto ask, auto show) -> CLI::App& {
     return AddApiCommand(team, name, summary, arguments, ask, show);
   };
-  TakeSettings(add("add", "Add a team; prints its first token", Add, ShowToken), *arguments);
+  TakeSettings(add("add", "Add a team; prints its first token", Add, ShowToken), *arguments)
+      .add_option("--role", arguments->role, "What its tokens are for; by default member")
+      ->check(CLI::IsMember({"member", "monitor", "admin"}));
   TakeSettings(add("set", "Change a team's roots, limits or weight", Set, ShowTeam), *arguments)
       .add_flag("--no-roots", arguments->no_roots, "Take all its roots away")
       ->excludes("--root");

@@ -31,7 +31,8 @@ struct CoordinatorOptions {
   std::function<std::string(const std::string& name)> address_of_worker =
       [](const std::string& /*name*/) { return ""; };
 
-  CertificateState certificate;  // Of the API.
+  // Of the API. It changes when the certificate is renewed.
+  std::function<CertificateState()> certificate = [] { return CertificateState(); };
 
   // Of datasets and documents. What was stored with a higher number of `copies` keeps that, so that
   // one host's mistaken flag deletes nothing.

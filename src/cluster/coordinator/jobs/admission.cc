@@ -59,7 +59,6 @@ uint64_t CostOf(const pb::JobRecord& job) {
 
 // The queued jobs with the turns at which they are due, in that order.
 std::vector<Verdict> LineUp(JobQueue queue, ServedTurns served) {
-  NoteServed(queue, served);
   std::vector<Verdict> line;
   for (const pb::JobRecord* job : queue) {
     if (!IsRunning(*job)) line.push_back({.job = job, .kind = Verdict::kBusy, .turn = job->turn()});
@@ -70,7 +69,7 @@ std::vector<Verdict> LineUp(JobQueue queue, ServedTurns served) {
   for (Verdict& one : line) {
     const auto last = served.find(one.job->team());
     if (last == served.end()) continue;
-    one.turn = last->second = std::max(one.turn, last->second + CostOf(*one.job));
+    one.turn = last->second.turn = std::max(one.turn, last->second.turn + CostOf(*one.job));
   }
   std::ranges::sort(line, {},
                     [](const Verdict& one) { return std::pair(one.turn, one.job->id()); });
@@ -141,7 +140,7 @@ class Room {
 
   void CountAsWriting(const pb::JobRecord& job) { returning_bytes_ += BytesAsStored(job); }
 
-  Verdict::Kind Consider(const pb::JobRecord& job) {
+  Verdict::Kind Consider(const pb::JobRecord& job, bool is_ahead) {
     if (capacity_.workers == 0) return Verdict::kNoWorkers;
     // A job that needs someone to remove data holds up no others.
     if (job.disk_bytes() > capacity_.disk_free_bytes + returning_bytes_) return Verdict::kNoDisk;
@@ -152,7 +151,7 @@ class Room {
       if (copies == 0) return Verdict::kResting;
       if (!CopiesFit(job, copies, capacity_)) return Verdict::kNoDiskForCommit;
     }
-    if (held_ || !FitsWindow(job)) return Verdict::kBusy;
+    if (held_ || !FitsWindow(job, is_ahead)) return Verdict::kBusy;
     // One that fits when the running jobs have ended must not lose that space to later ones.
     held_ = job.disk_bytes() + reserved_bytes_ + capacity_.disk_promised_bytes >
             capacity_.disk_free_bytes;
@@ -164,9 +163,10 @@ class Room {
   // nothing of a far smaller one. So that much counts against it, and no size can keep another out.
   //
   // A team with nothing running may go beyond the window by half. Long queues would keep that
-  // filled too, so together they stay within the window. For either rule, a job's team has no jobs
-  // of lower priority.
-  bool FitsWindow(const pb::JobRecord& job) {
+  // filled too, so together they stay within the window. Neither rule counts the team's jobs of
+  // lower priority, unless the team `is_ahead` of its turn already.
+  bool FitsWindow(const pb::JobRecord& job, bool is_ahead) {
+    const int32_t counted_from = is_ahead ? INT32_MIN : job.priority();
     const uint64_t bytes = BytesAsStored(job) + kJobCostBytes;
     const uint64_t window =
         std::max(capacity_.work_bytes / (job.large() ? 1 : kSmallWindowsInLarge), kWindowBytesMin);
@@ -175,13 +175,16 @@ class Room {
     uint64_t of_long_queues = 0;
     bool has_none = true;
     for (const pb::JobRecord* other : running_) {
-      has_none &= !GoesBefore(*other, job);
+      has_none &= other->team() != job.team() || other->priority() < counted_from;
       const uint64_t other_bytes = BytesAsStored(*other) + kJobCostBytes;
       if (2 * other_bytes < bytes) continue;
       const uint64_t counted =
           std::clamp(std::min(other_bytes, bytes), DivideUp(window, jobs_max), DivideUp(window, 2));
       in_flight += counted;
-      if (HasLongQueue(*other) && HasLongQueue(job)) of_long_queues += counted;
+      if (HasLongQueue(other->team(), other->priority()) &&
+          HasLongQueue(job.team(), counted_from)) {
+        of_long_queues += counted;
+      }
     }
     const bool fits = in_flight < window + (has_none ? window / 2 : 0) && of_long_queues < window &&
                       2 * bytes < least_refused_bytes_ && !teams_refused_.contains(job.team());
@@ -194,9 +197,9 @@ class Room {
     return false;
   }
 
-  [[nodiscard]] bool HasLongQueue(const pb::JobRecord& job) const {
-    const std::vector<int32_t>& priorities = priorities_.at(job.team());
-    return std::ssize(priorities) > kFewJobs && priorities[kFewJobs] >= job.priority();
+  [[nodiscard]] bool HasLongQueue(std::string_view team, int32_t least_priority) const {
+    const std::vector<int32_t>& priorities = priorities_.at(team);
+    return std::ssize(priorities) > kFewJobs && priorities[kFewJobs] >= least_priority;
   }
 
   Capacity capacity_;
@@ -285,22 +288,17 @@ uint64_t NextTurn(JobQueue queue, const pb::JobRecord& job) {
 void NoteServed(JobQueue queue, ServedTurns& served) {
   ServedTurns next;
   for (const pb::JobRecord* job : queue) {
-    if (const auto known = served.find(job->team()); known != served.end()) next.insert(*known);
-    if (job->priority() != 0) next.try_emplace(job->team(), 0);
-  }
-  for (auto& [team, turn] : next) {
-    uint64_t running = 0;
-    uint64_t next_of_others = UINT64_MAX;
-    for (const pb::JobRecord* job : queue) {
-      if (IsRunning(*job)) {
-        running = std::max(running, job->turn());
-        if (job->team() == team) turn = std::max(turn, job->turn());
-      } else if (job->team() != team) {
-        next_of_others = std::min(next_of_others, job->turn());
-      }
+    if (job->priority() != 0) next.try_emplace(job->team());
+    const auto known = served.find(job->team());
+    if (known != served.end() && known->second.jobs.contains(job->id())) {
+      next[job->team()].turn = known->second.turn;
     }
-    // Turns begin again from 0 once a line is empty, and the caller may have missed that moment.
-    turn = std::min(turn, std::max(running, next_of_others));
+  }
+  for (const pb::JobRecord* job : queue) {
+    const auto team = next.find(job->team());
+    if (team == next.end()) continue;
+    team->second.jobs.insert(job->id());
+    if (IsRunning(*job)) team->second.turn = std::max(team->second.turn, job->turn());
   }
   served = std::move(next);
 }
@@ -312,9 +310,14 @@ std::vector<Verdict> Judge(JobQueue queue, const Capacity& capacity, ServedTurns
     room.Admit(*job);
     room.CountAsWriting(*job);
   }
-  std::vector<Verdict> verdicts = LineUp(queue, std::move(served));
+  NoteServed(queue, served);
+  std::vector<Verdict> verdicts = LineUp(queue, served);
+  uint64_t first_waiting = UINT64_MAX;
   for (size_t ahead = queue.size() - verdicts.size(); Verdict & verdict : verdicts) {
-    verdict.kind = room.Consider(*verdict.job);
+    const auto team = served.find(verdict.job->team());
+    verdict.kind =
+        room.Consider(*verdict.job, team != served.end() && team->second.turn > first_waiting);
+    if (verdict.kind == Verdict::kBusy) first_waiting = std::min(first_waiting, verdict.turn);
     verdict.ahead = ahead++;
     if (verdict.kind == Verdict::kStart) room.Admit(*verdict.job);
   }

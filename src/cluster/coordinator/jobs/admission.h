@@ -13,6 +13,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -71,9 +72,13 @@ using JobQueue = std::span<const pb::JobRecord* const>;
 
 uint64_t NextTurn(JobQueue queue, const pb::JobRecord& job);
 
-// For the teams in a line that use priorities: the turn of the last job that each has started. The
-// jobs that it passed still have their early turns in their records.
-using ServedTurns = std::map<std::string, uint64_t>;
+// For a team that uses priorities. The jobs that were passed still have their early turns in their
+// records, so this says how far it has been served. It holds while the team has jobs in the line.
+struct ServedTurn {
+  uint64_t turn = 0;        // Of the last job that it has started.
+  std::set<uint64_t> jobs;  // Those that it had when last seen.
+};
+using ServedTurns = std::map<std::string, ServedTurn>;
 
 // Call it whenever the line has changed.
 void NoteServed(JobQueue queue, ServedTurns& served);
