@@ -16,7 +16,8 @@ An earlier turn is not enough, since the sweep fills the window. So a job ignore
 The first version always allowed that. In the model of `admission_test.cc`, one of ten teams then got 60 of 200 jobs by giving each a higher priority than the last. Now a team
 may be only one job ahead of one that waits, and gets its 20, within 3.
 
-FIGURES
+In the simulator (`sim/priorities_test.cc`), 12 workers have a sweep of 16 jobs of 42 MB, which ends 13.2 s after an urgent job is submitted. One of the same size commits after 2.6 s,
+and one of 100 kB after 0.22 s, before any job of the sweep ends.
 
 Jobs that have started still go by age, for seats and in the line of waves. So a large urgent job waits for the two or more that fill the window, and not just for one.
 
