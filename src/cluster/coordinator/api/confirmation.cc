@@ -87,7 +87,6 @@ Task<std::optional<json>> TryToOpen(CoordinatorContext& coordinator, const ApiCa
   if (!co_await RemoveRevivedJobs(coordinator, catalog.meta, name)) co_return std::nullopt;
   co_await catalog.teams.PartKeptTokensFromMakers();
   StoredTeam team = co_await catalog.teams.Get(name);
-  NewToken token = MakeToken(coordinator, call, team.record);
   const Event event{
       .by = call.actor(),
       .team = name,
@@ -103,6 +102,9 @@ Task<std::optional<json>> TryToOpen(CoordinatorContext& coordinator, const ApiCa
   const bool keeps_access = keep_access && !was_removed;
   if (!keeps_access && !co_await catalog.teams.EndAccess(team, opening)) co_return std::nullopt;
 
+  pb::TokenRecord record;
+  record.set_team(name);
+  NewToken token = MakeToken(coordinator, call, record);
   token.answer["kept_access"] = keeps_access;
   token.answer["silent_workers"] = SilentWorkers(coordinator.fleet.roster, heard);
   opening = catalog.events.Note(token.event, std::move(opening));

@@ -65,7 +65,7 @@ class Look {
     Folders();
     Racks();
     Machines();
-    ProblemWith("processes whose TLS certificate has expired; renew it", expired_);
+    ProblemWith("processes whose TLS certificate has expired; renew it and restart them", expired_);
     ProblemWith("processes whose TLS certificate is not yet valid", early_);
     ProblemWith("processes whose TLS certificate lacks the name that they advertise", misnamed_);
     if (versions_.size() > 1) Problem("processes run different versions of eshuf");

@@ -73,15 +73,6 @@ TEST_F(Seats, TeamsGetEqualBytesAndGainNothingByMoreJobsOrAnEarlierStart) {
   EXPECT_EQ(younger.tasks_waiting, 10'000);
 }
 
-TEST_F(Seats, TeamsGetBytesByTheirWeights) {
-  cluster_.scheduler.SetTeamWeight("heavy", 3);
-  const Scheduler::Bid& heavy = Bid("heavy", 10'000, 300);
-  Bid("light", 10'000, 300);
-  const size_t waiting = heavy.tasks_waiting;
-  End(1000);
-  EXPECT_NEAR(waiting - heavy.tasks_waiting, 750, 10);
-}
-
 TEST_F(Seats, ASmallJobWaitsForNoLargeOne) {
   Bid("a", 100);
   EXPECT_EQ(Bid("b", kWorkers, 1, Priority::kInteractive).tasks_waiting, 0);

@@ -34,10 +34,9 @@ Task<pb::ProbeReply> Presence::Answer(const pb::Probe& probe) {
   reply.set_name(self_.name());
   reply.set_rack(coordinator_->options.rack);
   reply.set_version(ESHUF_VERSION);
-  const CertificateState certificate = coordinator_->options.certificate();
-  reply.set_certificate_begins(certificate.begins);
-  reply.set_certificate_expires(certificate.expires);
-  reply.set_certificate_misnamed(certificate.misnamed);
+  reply.set_certificate_begins(coordinator_->options.certificate.begins);
+  reply.set_certificate_expires(coordinator_->options.certificate.expires);
+  reply.set_certificate_misnamed(coordinator_->options.certificate.misnamed);
   reply.set_workers_live(coordinator_->fleet.roster.Usable().size());
   reply.set_shelf_is_full(coordinator_->documents.shelves().is_full());
   reply.set_ready(IsReady());

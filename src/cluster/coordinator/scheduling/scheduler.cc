@@ -19,7 +19,7 @@ void Scheduler::Vacate::operator()(Scheduler* scheduler) const {
 
 Scheduler::Seat Scheduler::Take(const Bid& bid, WorkerId worker) {
   loads_[worker].at(static_cast<size_t>(bid.priority)) += WeightOf(bid);
-  bytes_ahead_[bid.team] += bid.task_bytes / std::max(team_weights_[bid.team], 1U);
+  bytes_ahead_[bid.team] += bid.task_bytes;
   return {this, {.worker = worker, .priority = bid.priority, .weight = WeightOf(bid)}};
 }
 

@@ -2,8 +2,8 @@
 //
 // A task waits here, and not on a worker, until a seat is free. So it goes to whichever worker is
 // free first, no worker is given more than it can do, and waiting behind other jobs never looks
-// like slowness. Teams get bytes by their weights, and a team's older job goes first. Each priority
-// has seats of its own, and the workers rank those.
+// like slowness. Teams get equal bytes, and a team's older job goes first. Each priority has seats
+// of its own, and the workers rank those.
 #pragma once
 
 #include <array>
@@ -54,9 +54,6 @@ class Scheduler {
 
   void Add(Bid& bid) { bids_.push_back(bid); }
 
-  // A team has the weight 1 until this is called.
-  void SetTeamWeight(const std::string& team, uint32_t weight) { team_weights_[team] = weight; }
-
   // Also if the worker is full.
   Seat Take(const Bid& bid, WorkerId worker);
 
@@ -83,7 +80,6 @@ class Scheduler {
   std::unordered_map<WorkerId, std::array<uint32_t, kPriorities.size()>> loads_;
   std::set<WorkerId> freed_;
   std::map<std::string, uint64_t> bytes_ahead_;  // By team: how much more it has had than the last.
-  std::map<std::string, uint32_t> team_weights_;
 };
 
 }  // namespace eshuf
