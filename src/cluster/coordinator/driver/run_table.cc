@@ -25,9 +25,6 @@ RunTable::Wave& RunTable::WaveWith(SlotRange range) { return waves_[WaveOf(layou
 void RunTable::Open(uint32_t wave) {
   CHECK(!std::exchange(waves_[wave].open, true));
   slots_open_ += waves_[wave].slots;
-  for (const SlotRange stripe : StripesOf(layout_, size_, wave)) {
-    for (Slot& slot : std::span(slots_).subspan(stripe.begin, stripe.size())) slot.was_made = false;
-  }
 }
 
 std::vector<PlannedRun> RunTable::Close(uint32_t wave) {
@@ -42,6 +39,7 @@ void RunTable::ForgetBorders(uint32_t wave) {
   for (const SlotRange stripe : StripesOf(layout_, size_, wave)) {
     for (uint32_t slot = stripe.begin + 1; slot < stripe.end; ++slot)
       slots_[slot].is_border = false;
+    for (Slot& slot : std::span(slots_).subspan(stripe.begin, stripe.size())) slot.was_made = false;
   }
 }
 

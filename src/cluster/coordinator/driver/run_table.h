@@ -71,15 +71,15 @@ class RunTable {
   // How often a run with this slot has been dropped, up to a small number.
   [[nodiscard]] int Moves(uint32_t slot) const { return slots_[slot].moves; }
 
-  // Whether a run with this slot has been done since its wave opened. Many may have its pieces
-  // then.
+  // Whether a run with this slot has been done since no task last lacked its wave. Those that lack
+  // the wave may have its pieces then.
   [[nodiscard]] bool WasMade(uint32_t slot) const { return slots_[slot].was_made; }
 
   // Whether a run has ever begun or ended here. Runs are split but never joined, since a puller
   // cannot use a run that it has a part of.
   [[nodiscard]] bool IsBorder(uint32_t slot) const { return slots_[slot].is_border; }
 
-  // For a closed wave of which no task has only a part.
+  // For a closed wave of which no task has only a part. It also resets WasMade.
   void ForgetBorders(uint32_t wave);
 
   // Order tasks are given a list of a wave's runs. It holds until a run comes or goes.

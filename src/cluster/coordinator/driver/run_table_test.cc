@@ -118,5 +118,19 @@ TEST(RunTable, AClosedWaveKeepsOnlyItsBorders) {
   EXPECT_EQ(table.Moves(0), 0);
 }
 
+TEST(RunTable, RemembersWhatWasMadeWhileAnyTaskHasPartOfTheWave) {
+  RunTable table = TwoWaves();
+  table.Open(0);
+  table.Add({.slots = {0, 2}, .worker = kOne, .done = true});
+  table.Close(0);
+  table.Open(0);
+  EXPECT_TRUE(table.WasMade(0));
+  EXPECT_FALSE(table.WasMade(4));
+  table.Close(0);
+  table.ForgetBorders(0);
+  table.Open(0);
+  EXPECT_FALSE(table.WasMade(0));
+}
+
 }  // namespace
 }  // namespace eshuf
