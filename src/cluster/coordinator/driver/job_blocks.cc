@@ -353,7 +353,11 @@ Task<std::vector<uint32_t>> JobBlocks::Rediscover(Fleet fleet, const std::vector
       is_missing[slot] = !copies.readable();
     };
     const auto blob_at = [&](size_t number) { return BlobOf(sought[number]); };
-    SurveyScope scope{.everyone = true};
+    // While machines keep vanishing, there is nearly always one that has yet to be missed. Reading
+    // from a source again costs less than waiting for it.
+    const auto& files = datasets_[dataset]->rest().files();
+    SurveyScope scope{.everyone = true,
+                      .omits_overdue = std::ranges::any_of(files, &pb::DatasetFile::has_source)};
     co_await SeekEach(fleet, sought.size(), blob_at, note, std::move(scope));
   }
   for (auto& [slot, known] : moved) {

@@ -192,6 +192,7 @@ Task<Survey> Survey::From(Host& host, BlobList blobs, SurveyScope scope,
 
 Task<Survey> Survey::Take(Fleet fleet, BlobList blobs, SurveyScope scope) {
   co_await fleet.roster.Settled();
+  scope.skips_overdue |= scope.omits_overdue;
   Survey survey = co_await Begin(fleet.host, std::move(blobs), std::move(scope), kHealingGrace);
   std::set<WorkerId> workers(survey.shown_.listed().begin(), survey.shown_.listed().end());
   workers.insert(survey.scope_.others.begin(), survey.scope_.others.end());
@@ -201,7 +202,7 @@ Task<Survey> Survey::Take(Fleet fleet, BlobList blobs, SurveyScope scope) {
       workers.insert(id);
     }
   }
-  survey.scope_.skips_overdue = false;
+  survey.scope_.skips_overdue = survey.scope_.omits_overdue;
   if (!workers.empty() && (survey.scope_.everyone || !co_await survey.shown_.HasAll(fleet.host))) {
     co_await survey.AskAll(fleet, std::move(workers), kSurveyStepPatience);
   }

@@ -35,6 +35,7 @@ struct SurveyScope {
   bool awaits_maintenance = true;
   bool draining_count = false;
   bool skips_overdue = false;  // A worker that IsProbablyGone is awaited only for a missing blob.
+  bool omits_overdue = false;  // It is not awaited even then, and counts as silent.
   CopyCounts counts;           // See CountCopies. So is the next.
   CopyCounts document_counts;
 };

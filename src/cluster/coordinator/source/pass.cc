@@ -105,7 +105,8 @@ Task<> SourcePass::PlanMarked(const BlocksWanted& needed) {
   const auto note = [&](size_t number, const Copies& copies) {
     if (!needed.IsAnyOfUse(copies)) lost.push_back(marked[number]);
   };
-  co_await SeekEach(fleet_, marked.size(), blob_at, note);
+  SurveyScope scope{.omits_overdue = true};
+  co_await SeekEach(fleet_, marked.size(), blob_at, note, std::move(scope));
   SourcePlan plan;
   co_await fleet_.host.Offload([&] { plan = PlanStretches(*document_, lost); });
   for (const uint32_t index : lost) blocks_[index].planned = true;

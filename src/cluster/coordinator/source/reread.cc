@@ -129,7 +129,8 @@ Task<bool> TryForShuffle(CoordinatorContext& coordinator, OwnerId dataset,
     may_come_back |= copies.readable() || !copies.away.empty();
     gone.insert(copies.gone.begin(), copies.gone.end());
   };
-  co_await SeekEach(coordinator.fleet, blocks.places.size(), blob_at, note);
+  SurveyScope scope{.omits_overdue = true};
+  co_await SeekEach(coordinator.fleet, blocks.places.size(), blob_at, note, std::move(scope));
   may_come_back |= MayComeBack(coordinator.fleet.roster, gone, stored->contents().cached());
   blocks.places = std::move(missing);
   if (blocks.places.empty()) co_return true;
