@@ -122,7 +122,7 @@ class FakeStream final : public Stream {
     }
     world_->Trace(size);
     if (out_->from->hardware == nullptr && out_->to->hardware == nullptr) {
-      out_->packets.push_back({.arrives = Depart(size), .bytes = std::move(bytes)});
+      SendInPackets(std::move(bytes));
     } else {
       if (out_->unsent.empty()) board_->carriers.Spawn(Carry(*world_, connection_, side_));
       const Instant read = world_->offloaded != nullptr ? world_->offloaded->disk_done : Instant();
@@ -164,6 +164,20 @@ class FakeStream final : public Stream {
     const Duration on_the_wire = Duration(1s) * size / board_->speeds.bytes_per_second * slowness;
     const Instant earliest = world_->now() + out_->from->Delay(*out_->to);
     return out_->last_arrival = std::max(out_->last_arrival, earliest) + on_the_wire;
+  }
+
+  // A write that takes a slow link seconds arrives bit by bit, so its receiver sees progress.
+  void SendInPackets(Pipe::Bytes bytes) {
+    const int slowness = std::max(out_->from->slowness, out_->to->slowness);
+    const size_t in_a_second = 1 + (board_->speeds.bytes_per_second / slowness);
+    const Instant end = Depart(bytes.size());
+    for (size_t seconds_left = (bytes.size() - 1) / in_a_second; seconds_left > 0; --seconds_left) {
+      const size_t size = bytes.size() - (seconds_left * in_a_second);
+      out_->packets.push_back(
+          {.arrives = end - (1s * static_cast<int>(seconds_left)), .bytes = bytes.substr(0, size)});
+      bytes.erase(0, size);
+    }
+    out_->packets.push_back({.arrives = end, .bytes = std::move(bytes)});
   }
 
   void MaybeFlip(Pipe::Bytes& bytes) {
