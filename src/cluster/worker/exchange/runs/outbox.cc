@@ -44,6 +44,7 @@ uint64_t Outbox::unsent_bytes() const {
 
 // A sender whose link stands idle goes on in any case, since those that lack its unsent runs may be
 // waiting for the next one, or be gone. If nobody asks for a run, they may all just be slow.
+// That is waited for once, and not again for each run in the queue.
 Task<std::unique_ptr<Counted>> Outbox::AwaitPace(uint64_t bytes, uint64_t unsent_bytes_max) {
   Host& host = worker_->host;
   const Semaphore::Permit turn = co_await line_.Acquire();
@@ -52,7 +53,9 @@ Task<std::unique_ptr<Counted>> Outbox::AwaitPace(uint64_t bytes, uint64_t unsent
   while (unsent_bytes() + bytes_being_made_ + (bytes / 2) > unsent_bytes_max) {
     if (pulls_ > 0 || bytes_being_made_ > 0) last_busy_ = host.Now();
     const Duration patience = pulls_held_ > 0 ? kStatusWait : kDeadAfter;
-    if (host.Now() - last_busy_ >= patience || unsent_bytes() + bytes_being_made_ == 0) break;
+    is_unheeded_ |= host.Now() - last_busy_ >= kDeadAfter;
+    if (is_unheeded_ || host.Now() - last_busy_ >= patience) break;
+    if (unsent_bytes() + bytes_being_made_ == 0) break;
     co_await WaitAtMost(host, changed_, kReviewInterval);
   }
   co_return std::make_unique<Counted>(bytes_being_made_, bytes);
@@ -207,6 +210,7 @@ pb::PullReply::Run Outbox::StateOf(SlotRange slots, CellRange places) const {
 
 void Outbox::Acknowledge(SlotRange slots, CellRange places) {
   last_busy_ = worker_->host.Now();
+  is_unheeded_ = false;
   const auto found = runs_.find(slots);
   if (found == runs_.end() || !found->second.is_acknowledged) return;
   Run& run = found->second;

@@ -109,6 +109,7 @@ class Outbox {
   uint64_t pulls_ = 0;
   uint64_t pulls_held_ = 0;
   Instant last_busy_;
+  bool is_unheeded_ = false;  // It has waited in vain, and nothing has been acknowledged since.
   Semaphore line_{1};
   Signal changed_;
 };
