@@ -35,6 +35,38 @@ With the exchange that reads only the wanted records, on 16 workers and with an 
 So the copies gain nothing there. At 3 s the job never gets as far as finished segments: its links are mostly idle while it waits for lost blocks to be read from the source.
 One such pass took 16 s, because it waited for readers that had vanished. A pass now gives a reader up once it is missed, and took 3 to 8 s in the same kind of run.
 
+## Why jobs still stood still
+
+A log of the open waves and the tasks, once a second, showed three causes. The guess that waves wait for lost blocks was only part of the first.
+
+1. **Searches waited for the machine that had just vanished.** A lost block is sought three times before it is read from its source, and each search waited until all workers had answered or been missed.
+   With a loss every 3 s there nearly always is such a worker, so a block could stay away for 5 s and more. For a dataset with a source, these searches now leave out a worker that is probably gone.
+2. **Senders paced runs that nobody would pull.** A wave that closed for a lost block opened again as if new, although most tasks had most of its pieces. Such a run stays unsent, and each further one waited 2.5 s.
+   The driver now remembers what was made for as long as any task lacks the wave.
+3. **That wait began anew for each run.** After a takeover, seed 696 of `simulate` made one run every 2.5 s with 40 waves open. It showed once the second was fixed. A sender now waits once, until something is acknowledged.
+
+Seconds in `unsteady`, one figure for each seed. Runs in churn are chaotic, so only large gaps mean anything.
+
+| fleet | ideal | before | the first alone | the second alone | both | all three |
+|---|---|---|---|---|---|---|
+| `spot`, 12 workers of 32 MB, 15 s | 19.7 | 72, 92, 82 | 90 | 40 | 37, 36, 45 | 44, 39, 40 |
+| `replaced:8`, the same | 14.5 | 36, 48, 40 | | | 38, 39, 23 | 55, 48, 23 |
+| `replaced:3`, 12 workers, 8 s, given up at 96 | 8.1 | never, never | 15, 41 | never, never | 17, 40, never | 66, 40, 57 |
+| `replaced:3`, 16 workers, 12 s, given up at 120 or 144 | 13.2 | never | | | never, 62 | never, 61 |
+
+The last column also has the fix for [vanished holders](bugs/moved-block-sought-on-vanished-holders.md). `mixed` and `borrowed` did not change with the second.
+On real processes, 24 workers with a loss every 3 s stood at 47% after 130 s. They now reach 100% after about 60 s, but do not commit within 130 s either. That is one run each, on a busy machine, with 41 and 30 losses.
+
+**What remains is the race at the end.** Each loss takes some finished segments, and their heirs need every block once more, including the lost machine's. Those are back 3.5 to 5 s after the loss, and by then the next machine has gone.
+
+| also tried | result |
+|---|---|
+| Reading a worker's blocks from the source once it is probably gone, and not only once it is missed | `replaced:3` ended in all five runs: 29, 23 and 46 s on 12 workers, 34 and 29 s on 16. It is the next step, but has not been through the fault tests. It takes `IsProbablyGone` in `FindStranded`, `MarkOutOfReach` and `HoldersAreBack`. |
+| A pull that has been open for 2.5 s no longer keeps its sender waiting | `spot` took 68 s in place of 72. |
+| A sender that has waited in vain writes off its unsent runs | `spot` took 56 s by itself, and gained nothing beside the second fix. |
+
+`noticed:3` takes 1.6 to 1.8 times the ideal before and after, as long as the job ends before the first notice runs out. With 24 s of data on 8 workers it did not end before, and now takes 153 s. That was not traced.
+
 ## What failed, and what was rejected
 
 - **Second copies for jobs on stored datasets.** With a loss every 7 s, 14 of 16 runs of `churn_sweep --jobs` then lost blocks, against 10 without them. Such a job commits only once its datasets are healed, and that moves three shares where
