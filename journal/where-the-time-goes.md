@@ -61,3 +61,59 @@ My wrong guess was that the tail would matter most, as it did on 200 machines. A
 ## 200 machines: the question, before the run
 
 With larger pulls and rarer splits, does the new exchange end the deep bed's job on 200 machines in 65 s, where the links allow 54? The simulator charges nothing for a packet, so it cannot say.
+
+## 200 machines
+
+This is the deep bed: 2 cores, 256 MB, 2 GB each, links of 312 Mbit/s and disks of 80 MiB/s. **The limit is 54 s,** counted as above. By now pulls took several waves at once over about one connection, and a split needed a lasting gap.
+
+On a first set of machines, one job of dde9c7fe took **63.8 s.** A second set was less steady. There 7b87a3c7 ran in turn with 0.5.0, and both gave the same manifests:
+
+| seconds | first | second | third |
+|---|---|---|---|
+| new | 101.6 | 73.1 | 115.3 |
+| 0.5.0 | 123.0 | 111.7 | 119.4 |
+
+A fourth job of the new exchange took 67.5 s. All its copies existed after 136 s, and it was read back whole and checked in 70 s. **So 65 s is missed,** and the worst run gains almost nothing.
+
+| | first set | second set, fourth job | second set, third job |
+|---|---|---|---|
+| **submit to commit** | **63.8 s, 1.18 times** | **67.5 s, 1.27 times** | **115.3 s, 2.16 times** |
+| reading has ended on half; 90%; all | 59.7; 61.4; 61.9 s | 61.2; 61.7; 63.2 s | 108.8; 112.4; 114.4 s |
+| sending | 58.4; 59.1; 59.8 s | 60.7; 61.2; 61.6 s | 103.8; 105.8; 108.8 s |
+| receiving | 58.2; 59.2; 61.8 s | 60.3; 60.9; 65.8 s | 99.3; 99.8; 102.7 s |
+| writing | 61.8; 62.2; 62.8 s | 63.5; 63.8; 67.3 s | 114.8; 114.9; 115.1 s |
+| up to the 90%: a link at its rate | 92% | 92% | 50% |
+| computing; on disk | 0%; 3% | 1%; 2% | 1%; 1% |
+| waiting with both directions idle; otherwise | 3%; 1% | 3%; 3% | 41%; 8% |
+| why the last tenth were last | a slower machine 11, busy 10 | a slower machine 14, busy 6 | a slower machine 17, waiting for others 6 |
+| seconds taken by the host: median; 90%; most | 3.5; 16; 56 | 9.5; 32; 67 | 13; 43; 109 |
+| bytes sent; read; written for each | 1.06; 1.28; 1.12 | 1.08; 1.26; 1.11 | 1.15; 1.45; 1.13 |
+
+**What stands in the way is a tail in which all machines wait together.** I looked into the job of 101.6 s. Its links were full until 55 s, when the median machine had 89% of its bytes. From 65 s on every machine
+received about 4 MB/s, and the slow ones less, in proportion to their shares. All ended within a second of each other. So the receivers were waiting for supply, and no single one was late. The last of 34 splits came at 34 s.
+
+- No sender stood out. The busiest sent 10 MB/s, and read as much.
+- The bound on open waves was my first guess. It is about 500 here, and the job has 128.
+- In that stretch the workers sent 6.9 MB/s each and received only 4.2. I did not find where the rest went.
+- The driver's machine was not sampled in that job. In the fourth, its traffic grew from 1 to 3.6 MB/s as the job went on, and its host took up to 38% of its two cores. So the driver may be what all wait for.
+
+The cause is not established. [Workers that hardly run](bugs/starved-workers-set-the-pace.md) slow a simulated job too, and may be the same fault.
+
+## The wide test and the crowd test
+
+0.5.0 and a32c8178 ran in turn on 32 quiet cores, three times each. **Both tests got slower,** and the cause has not been traced. The crowd's small jobs were already slower before the new exchange (1.10, 1.14 and 0.48 s against 0.53, 0.36 and 0.44).
+
+| seconds | 0.5.0 | new |
+|---|---|---|
+| crowd: the median small job | 0.65, 0.56, 0.72 | 1.16, 1.01, 1.74 |
+| crowd: the large job alone | 1.81, 1.73, 1.73 | 1.91, 2.02, 1.96 |
+| crowd: the last commit | 9.06, 6.91, 7.21 | 7.26, 7.84, 7.54 |
+| wide: the first job | 9.36, 9.32, 8.32 | 10.24, 9.52, 9.98 |
+| wide: a later job | 4.92, 4.74, 4.46 | 4.94, 4.96, 5.17 |
+| wide: the metadata's CPU-seconds in the first job | 9.8, 9.7, 8.5 | 13.2, 12.1, 12.9 |
+
+The crowd makes 214,000 pulls, where 0.5.0 makes 139,000.
+
+## Simulated seeds beyond CI's
+
+Of 2,500 further seeds of `simulate` on 6cbb40b6, two fail, and neither is traced. In seed 3421 a job that has been taken over stays in `planning`. In seed 3445 a read does not end in time beside a machine that stays slow.
