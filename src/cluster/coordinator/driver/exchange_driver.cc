@@ -209,7 +209,7 @@ std::optional<pb::ExchangePace> ExchangeDriver::MeasuredPace() {
 }
 
 void ExchangeDriver::Report(ShuffleProgress& progress) {
-  progress.Enter(runs_.ever_listed() ? "exchanging" : "partitioning", fleet_.host.Now());
+  progress.Enter(runs_.ever_pullable() ? "exchanging" : "partitioning", fleet_.host.Now());
   progress.fraction = best_fraction_;
   if (std::exchange(pace_due_, false)) progress.pace = MeasuredPace();
   progress.waiting_for = supply_.waiting_for();

@@ -59,7 +59,10 @@ class RunPlanner {
   [[nodiscard]] double fraction() const {
     return (table_.slots_done() + 1.0) / (slots_->size() + 1.0);
   }
-  [[nodiscard]] bool ever_listed() const { return table_.ever_listed(); }
+  // Whether there has been anything to pull. In waves, runs are listed before they exist.
+  [[nodiscard]] bool ever_pullable() const {
+    return table_.ever_listed() && (waves_.count() == 0 || table_.ever_made());
+  }
   [[nodiscard]] bool lacks_room() const { return placer_.lacks_room(); }
 
  private:

@@ -104,6 +104,7 @@ std::optional<WorkerId> RunTable::Redo(SlotRange range) {
 void RunTable::Finish(SlotRange range) {
   PlannedRun& run = runs_.at(range.begin);
   run.done = true;
+  ever_made_ = true;
   for (Slot& slot : std::span(slots_).subspan(range.begin, range.size())) slot.was_made = true;
   Queue& queue = queues_.at(run.worker);
   queue.load_owed -= run.load;

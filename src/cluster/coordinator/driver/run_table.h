@@ -86,6 +86,7 @@ class RunTable {
   void NoteListed(uint32_t wave) { waves_[wave].list_holds = ever_listed_ = true; }
   [[nodiscard]] bool ListHolds(uint32_t wave) const { return waves_[wave].list_holds; }
   [[nodiscard]] bool ever_listed() const { return ever_listed_; }
+  [[nodiscard]] bool ever_made() const { return ever_made_; }
 
  private:
   struct Wave {
@@ -123,6 +124,7 @@ class RunTable {
   uint32_t slots_open_ = 0;
   uint32_t slots_done_ = 0;
   bool ever_listed_ = false;
+  bool ever_made_ = false;
 };
 
 }  // namespace eshuf
