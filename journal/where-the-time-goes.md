@@ -99,6 +99,26 @@ received about 4 MB/s, and the slow ones less, in proportion to their shares. Al
 
 The cause is not established. [Workers that hardly run](bugs/starved-workers-set-the-pace.md) slow a simulated job too, and may be the same fault.
 
+## 497 machines again
+
+This is the first bed on new machines, with f545b755. It is one run, checked by its commit. These hosts took less of the cores than the first ones, which explains some of the gain.
+
+| | |
+|---|---|
+| **submit to commit** | **106.7 s, 1.66 times the limit of 64 s** |
+| reading has ended on half; 90%; all | 100.6; 101.4; 103.6 s |
+| sending | 88.0; 90.9; 101.2 s |
+| receiving | 88.3; 96.6; 102.0 s |
+| writing | 94.9; 102.9; 105.5 s |
+| up to the 90%: a link at its rate | 72% |
+| computing; on disk | 4%; 19% |
+| waiting with both directions idle; otherwise | 3%; 3% |
+| why the last 51 were last | busy to the end 32, a slower machine 19 |
+| CPU-seconds of the median machine; taken by its host | 47; 5.4 |
+| bytes sent; read; written for each | 1.37; 2.01; 1.32 |
+
+The machines are now busy with links and disks, but they move too much: each byte is read twice, and a third is sent twice. Splits do that, but I did not keep this run's log, so I cannot say that they were the cause.
+
 ## The wide test and the crowd test
 
 0.5.0 and a32c8178 ran in turn on 32 quiet cores, three times each. **Both tests got slower,** and the cause has not been traced. The crowd's small jobs were already slower before the new exchange (1.10, 1.14 and 0.48 s against 0.53, 0.36 and 0.44).
