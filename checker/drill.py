@@ -9,14 +9,28 @@ import time
 from pathlib import Path
 
 from checker.history import Recorder, now
-from checker.lab import Lab, open_lab
+from checker.lab import Lab, Machine, open_lab
 from checker.steps import STEPS, STORM_S
 from checker.storm import SHORT_S, draw_length, label
 
 CLIENT = "192.168.0.1"
 CORES_EACH = 4
 DISK_SIZE = "8G"
-COUNTED = ("lose-drained", "notice", "maintain", "restore")  # Also after these, copies are counted.
+SLOW_MBIT_S = (16, 48)  # The links of two machines in the step `split`.
+# Also after these steps, copies are counted.
+COUNTED = ("churn", "lose-disk", "lose-drained", "notice", "maintain", "restore")
+
+
+def _second_disk(first: Path) -> Path:
+    return first.with_name(f"{first.name}-second")
+
+
+def _mount_disk(machine: Machine, folder: Path) -> None:
+    image = folder.with_suffix(".image")
+    machine.shell(f"""mkfs.ext4 -q -m 0 -E lazy_journal_init {image} {DISK_SIZE} >/dev/null
+                      mkdir -p {folder}
+                      mount -o loop,discard,noinit_itable {image} {folder}
+                      rm {image}""")
 
 
 class Drill:
@@ -24,10 +38,9 @@ class Drill:
         self.lab, self.folder, self.storm_s = lab, folder, storm_s
         self.flags = [*flags, f"--storm-seconds={storm_s}"]
         for machine in lab.machines:
-            image = machine.folder.with_suffix(".image")
-            machine.shell(f"""mkfs.ext4 -q -m 0 -E lazy_journal_init {image} {DISK_SIZE} >/dev/null
-                              mount -o loop,discard,noinit_itable {image} {machine.folder}
-                              rm {image}""")
+            _mount_disk(machine, machine.folder)
+        for machine in lab.workers:
+            _mount_disk(machine, _second_disk(machine.folder))
 
     def run(self, left_out: list[str]) -> None:
         *steps, stop = (step for step in STEPS if step not in left_out)
@@ -35,7 +48,12 @@ class Drill:
             for step in steps:
                 if step == "watch":
                     self._partition()
+                slow = list(zip(self.lab.workers, SLOW_MBIT_S, strict=False)) * (step == "split")
+                for machine, mbit_per_second in slow:
+                    machine.limit_link(mbit_per_second)
                 self._take(step)
+                for machine, _ in slow:
+                    machine.limit_link(None)
                 for machine in self.lab.machines if step == "watch" else []:
                     machine.heal()
                 for extra in ("calm", "count") if step in COUNTED else ():
@@ -78,6 +96,7 @@ class Drill:
             return [
                 *(sys.executable, "-m", "checker.steps", step, f"--me={number}", *self.flags),
                 f"--machines={','.join(machine.address for machine in machines)},{CLIENT}",
+                f"--second-disk={_second_disk(disk)}",
                 *(f"--disk={disk}", f"--folder={self.folder}/notes-{number}"),
             ]
 

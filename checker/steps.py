@@ -15,6 +15,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -43,6 +44,9 @@ MAINTENANCE_S = 3600
 MEETING_S = 5
 TIGHT_BYTES = 30_000_000
 SPOILT_SHARE = 0.2
+ROUNDS = 3  # Large jobs, one after another.
+STALL_S = (1, 9)
+CRAWL_S = (0.18, 0.02)  # Paused, and running.
 STORM_S = 240
 STORM_VICTIMS = 4  # At a time, on average.
 
@@ -104,7 +108,8 @@ class Part:
             *(f"--rack=r{args.me % RACKS}", f"--drain-on-term={NOTICE_S}"),
         ]
         node = Daemon(self.folder, "node")
-        self.server = Server(args.eshuf, flags, {}, args.disk, node)
+        second_disk = args.second_disk if self._is_victim(0, 1, 4) else None
+        self.server = Server(args.eshuf, flags, {}, args.disk, node, second_disk)
         self.minio, self.relay = Daemon(self.folder, "minio"), Daemon(self.folder, "relay")
         loads = _flags_of_loads(args.teams, args.large_mb) * self.is_client
         self.loads = {Daemon(self.folder, f"load-{n}"): its for n, its in enumerate(loads)}
@@ -154,6 +159,62 @@ class Part:
             freeze(pids)
             time.sleep(FAULT_S)
             freeze(pids, signal.SIGCONT)
+
+    @_step
+    def stall(self) -> None:
+        """A third of the machines stall for seconds, again and again, during large jobs."""
+        if self.is_client:
+            self._run_rounds()
+        elif self._is_victim(*range(len(self.workers) // 3)):
+            end = time.monotonic() + 2 * FAULT_S
+            while time.monotonic() < end:
+                self._pause_for("a machine stalled", random.uniform(*STALL_S))
+                time.sleep(random.uniform(*STALL_S) / 2)
+
+    @_step
+    def split(self) -> None:
+        """A machine slows down in each of some large jobs, and the driver dies in a split."""
+        if self.is_client:
+            self._run_rounds()
+        for number, seed in enumerate(self._rounds()):
+            if self.name in self.named:
+                self._die_in_a_split(seed)
+            elif self._is_victim(number):
+                self._crawl_through(seed)
+            elif self._is_victim(*range(ROUNDS)):
+                self.targets.follow(seed)
+
+    @_step
+    def churn(self) -> None:
+        """During large jobs, machines get notice and others are lost. Empty ones join."""
+        if self.is_client:
+            self._run_rounds()
+        elif self._is_victim(0, 1):
+            time.sleep(FAULT_S / 4 + FAULT_S / 2 * self._is_victim(1))
+            self._destroy("churn: a machine destroyed", self.server.pids())
+        elif self._is_victim(*range(2, 2 + len(self.workers) // 3)):
+            for _ in range(2):
+                time.sleep(random.uniform(0, FAULT_S / 2))
+                self._take_notice("churn: a notice")
+                time.sleep(FAULT_S / 4)
+                self._note("churn: an empty machine joined")
+                self.server.start_and_wait()
+
+    @_step
+    def lose_disk(self) -> None:
+        """In a large job, one of a machine's two disks dies, and one of another's hangs."""
+        self._meet()
+        if self.is_client:
+            self.targets.run("disk")
+        elif self.server.second_disk and self._is_victim(0):
+            self._note(self._aim("disk", "one of two disks dead"))
+            with self.server.second_disk_dead():
+                time.sleep(FAULT_S)
+            self._come_back()
+        elif self.server.second_disk and self._is_victim(1):
+            self._note(self._aim("disk", "one of two disks hung"))
+            with self.server.second_disk_hung():
+                time.sleep(1.5 * FAULT_S)
 
     @_step
     def fill(self) -> None:
@@ -206,9 +267,7 @@ class Part:
     def notice(self) -> None:
         """A third of the machines get notice, and are destroyed once they have stopped."""
         if self._is_victim(*range(len(self.workers) // 3)):
-            self._note("a machine given notice")
-            begin, ok, sent = now(), give_notice([self.server]), {"target": self.name}
-            self.admin.recorder.add(Event("notice", "", begin, now(), ok=ok, sent=sent))
+            self._take_notice("a machine given notice")
             self._come_back()
 
     @_step
@@ -364,7 +423,8 @@ class Part:
     def inspect(self) -> None:
         """Each server waits until its disk is empty, and notes what its log tells."""
         if not self.is_client:
-            self.admin.wait_for_empty_disks(self.server.folder)
+            for folder in self.server.folders:
+                self.admin.wait_for_empty_disks(folder)
             self.admin.recorder.add(Event("log", "", now(), now(), got=self.server.read_log()))
 
     @_step
@@ -398,6 +458,40 @@ class Part:
             self.targets.run(self.args.step)
         elif pids:
             self._destroy(self._aim(self.args.step, fault), pids)
+
+    def _rounds(self) -> list[str]:
+        return [f"{self.args.step}-{number}" for number in range(ROUNDS)]
+
+    def _run_rounds(self) -> None:
+        for seed in self._rounds():
+            self.targets.run(seed)
+
+    def _crawl_through(self, seed: str) -> None:
+        pids = self.server.pids()
+        self.targets.follow(seed, lambda job: job["progress"] > 0)
+        self._note("a machine at a tenth of its speed")
+        with ThreadPoolExecutor() as pool:
+            job = pool.submit(self.targets.follow, seed)
+            while not job.done():
+                for number, seconds in zip((signal.SIGSTOP, signal.SIGCONT), CRAWL_S, strict=True):
+                    freeze(pids, number)
+                    time.sleep(seconds)
+
+    def _die_in_a_split(self, seed: str) -> None:
+        pids, name = self.server.pids(), self.targets.follow(seed, lambda _: True)["job"]
+        with ThreadPoolExecutor() as pool:
+            job = pool.submit(self.targets.follow, seed)
+            while not job.done() and not self.server.is_splitting(name):
+                time.sleep(0.01)
+            if not job.done():
+                freeze(pids)
+                when = "in mid-split" if self.server.is_splitting(name) else "after its job"
+                self._reboot(f"the driver killed {when}", FAULT_S / 4)
+
+    def _take_notice(self, fault: str) -> None:
+        self._note(fault)
+        begin, ok, sent = now(), give_notice([self.server]), {"target": self.name}
+        self.admin.recorder.add(Event("notice", "", begin, now(), ok=ok, sent=sent))
 
     def _start_relay(self, *flags: str) -> None:
         self.relay.kill()
@@ -494,6 +588,9 @@ def main() -> None:
     parser.add_argument("--me", type=int, required=True, help="this one's place, from 0")
     parser.add_argument("--secret-file", type=Path, required=True)
     parser.add_argument("--disk", type=Path, required=True, help="a file system to fill and wipe")
+    parser.add_argument(
+        "--second-disk", type=Path, help="the mount point of an ext4 or XFS to break"
+    )
     parser.add_argument("--folder", type=Path, required=True, help="for logs and histories")
     parser.add_argument("--workers-each", type=int, default=2)
     parser.add_argument("--memory", default="128MB")

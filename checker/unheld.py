@@ -40,7 +40,9 @@ class Unheld:
                 self._read_and_remove(jobs.pop(self.draw.randrange(1, KEPT)))
             if len(datasets) > KEPT:
                 self._remove_dataset(datasets.pop(self.draw.randrange(1, KEPT)))
-            for entry in self.session.client.http("GET", "/v1/datasets").json().get("datasets", []):
+            listed = self.session.client.http("GET", "/v1/datasets").json()
+            # A backup may have caught one while it was being loaded.
+            for entry in listed.get("datasets", []) + listed.get("uploads", []):
                 if entry["state"] == "withheld" and entry["name"] in set(added) - set(datasets):
                     self._remove_dataset(entry["name"])
         for job in jobs:

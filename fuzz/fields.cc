@@ -29,24 +29,24 @@ Value Read(FieldReader& reader, std::string_view record) {
   return {kind, kind == FieldKind::kString || kind == FieldKind::kInteger ? text : ""};
 }
 
-// No value where the parsers may differ. The other takes the last `id`, skips a byte order mark,
+// No value where the parsers may differ. The other skips a byte order mark,
 // and has no limit on nesting or on exponents.
 std::optional<Value> ExpectedOf(std::string_view line) {
   static const std::regex kHugeExponent("[eE][-+]?[0-9]{9}");
   if (std::regex_search(line.begin(), line.end(), kHugeExponent)) return std::nullopt;
-  size_t ids = 0;
   bool is_deep = false;
-  const auto watch = [&](int depth, Json::parse_event_t event, const Json& parsed) {
-    if (depth == 1 && event == Json::parse_event_t::key && parsed == "id") ++ids;
+  const auto watch = [&](int depth, Json::parse_event_t /*event*/, const Json& /*parsed*/) {
     is_deep |= depth > 100;
     return true;
   };
   const Json object = Json::parse(line, watch, /*allow_exceptions=*/false);
-  if (!object.is_object() || !line.starts_with('{') || ids > 1 || is_deep) return std::nullopt;
-  if (ids == 0) return Value(FieldKind::kMissing, "");
+  if (!object.is_object() || !line.starts_with('{') || is_deep) return std::nullopt;
+  if (!object.contains("id")) return Value(FieldKind::kMissing, "");
   const Json& id = object.at("id");
   if (id.is_string()) return Value(FieldKind::kString, id);
   if (id.is_number_integer()) return Value(FieldKind::kInteger, id.dump());
+  if (id.is_number()) return Value(FieldKind::kFloat, "");
+  if (id.is_boolean()) return Value(FieldKind::kBoolean, "");
   return Value(id.is_null() ? FieldKind::kNull : FieldKind::kOther, "");
 }
 
@@ -54,7 +54,8 @@ void ReadAsRow(std::string_view input) {
   const std::string_view shape = CutAt(input, "\n");
   if (shape.empty()) return;
   pb::Field::Column column;
-  column.set_type(static_cast<pb::Field::Column::Type>(shape.size() % 3));
+  column.set_type(
+      static_cast<pb::Field::Column::Type>(shape.size() % pb::Field::Column::Type_ARRAYSIZE));
   for (const unsigned char bits : shape) {
     pb::RowPart& part = *column.add_parts();
     part.set_value_level(1 + (bits & 3));

@@ -88,7 +88,7 @@ The same run measured the smaller passes of deletion, whose stall at 1 PB is now
 - The stand-ins listed their blobs in no time. A real worker reads the end of each. At an assumed 100 µs a blob, asking 32 workers at a time takes 280 s for 1 PB. So up to several
   hundred are now asked at once, and a large job counts its datasets' copies when it begins.
 - Asking so many at once made a stall of 0.9 s, since all the answers that had waited for the table were looked up in one turn.
-- Trouble that `full_job` never shows was found by reading: [the healer named every block that a load had sent](bugs/strays-of-a-large-load.md), and a single part was refused above 43 TB.
+- Trouble that `full_job` never shows was found by reading: [the healer named every block that a load had sent](bugs/memory/strays-of-a-large-load.md), and a single part was refused above 43 TB.
 
 ## What is left
 

@@ -50,3 +50,30 @@ Two mistakes make the calls of a sound program, and stay open: a prefetcher in t
 
 These held: the reading benchmarks; the tutorial, also from a checkpoint of 0.5.0's example, with the same final weights; and 400 random runs under Lightning on one rank, each stopped or failed up to three times,
 over three modes of `CombinedLoader`, looks, accumulation, limits, validation within an epoch and reloads.
+
+## Why `follow` cannot notice a prefetcher in its own thread
+
+`follow` promises that a batch counts as trained on once it is given out. We looked for a way to notice a program that breaks its side of that. There is none, as these two programs show:
+
+```python
+batches = map(to_device, bookmark.follow(loader))  # Each batch is copied, and then freed.
+
+for step, batch in enumerate(batches, 1):  # Sound. It saves after step 2.
+    ...
+# This loop is a batch ahead. It saves after step 1.
+for step, (batch, _) in enumerate(itertools.pairwise(batches), 1):
+    ...
+```
+
+We ran both up to the save, and recorded each call within the package's trainer code, and the making, use and freeing of each batch. The two records were the same 80 events.
+One program had trained on two batches, and the other on one. So whatever the package answers from what it can see is wrong for one of them, and a refusal would refuse the manual's loop.
+
+| idea | why it fails |
+|---|---|
+| Refuse a save while an earlier batch is still referenced | A prefetcher to a GPU frees each batch once it is copied, so it passes. A sound step that gathers its micro-batches first is refused. |
+| Wrap batches, and count one when it is first used | The copy is a use. Wrapped batches would also not be the user's own types. |
+| Refuse a save that follows two reads | That is any loop that does not save at every step. |
+| Judge by the time between reads | A prefetcher's second read follows its first at once, but so does that of a step of two micro-batches. |
+| Resume one batch earlier | The sound loop then repeats a batch, and a deeper prefetcher still skips. |
+
+Only the trainer knows the difference, and `take` is how it tells. So this is the contract of `follow`, and no fault that the package could mend.

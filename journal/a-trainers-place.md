@@ -1,6 +1,6 @@
 # A trainer's place as one value
 
-Superseded by [the trainer states its place](a-stated-place.md).
+**Superseded** by [a-stated-place](a-stated-place.md).
 
 ## The problem
 
@@ -38,13 +38,13 @@ forks. The line from the workers to their rank also replaced the flags in shared
 - A look within the first resumed batch was refused, and one after the last batch counted as a second pass.
 - torchdata keeps a look's iterator, so the look outlived the loop around it, and was what got saved.
 
-With workers, torchdata saves whichever iterator was made last, for any dataset, and persistent workers have only one. That was [mended later](bugs/workers-cannot-tell-a-look.md).
+With workers, torchdata saves whichever iterator was made last, for any dataset, and persistent workers have only one. That was [mended later](bugs/trainers/workers-cannot-tell-a-look.md).
 
 The whole test ran once, before a tester's finds were mended: 2,664 combinations, each resumed from every checkpoint, or from three if it had
 workers. Sixteen never ended, and are now left out: a look within the loop of a plain loader's persistent workers makes PyTorch begin that loop again.
 
 **Old checkpoints.** 0.4.0 saved 156 combinations, and the new code resumed up to ten checkpoints of each. Only three kinds were neither exact nor refused as
-the manual says, and 0.4.0 resumes those wrongly too. Two are now refused, and one is [a bookmark without its epoch](bugs/bookmark-takes-pass-for-epoch.md).
+the manual says, and 0.4.0 resumes those wrongly too. Two are now refused, and one is [a bookmark without its epoch](bugs/trainers/bookmark-takes-pass-for-epoch.md).
 
 ## Cost
 

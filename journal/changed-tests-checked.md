@@ -44,7 +44,7 @@ to e0006d9. Some earlier forms were also run against the later code. No restored
 - `catalog_test` allows only the refusal that a restore causes. `blob_store_test` now also checks that the failure was noted.
 - `test_commit.py` begins again only if the job committed before it was caught in its phase, which is no fault.
   It no longer submits at each step, which could have hidden a lost job.
-- The tests in [bugs/tests-fail-on-a-busy-host.md](bugs/tests-fail-on-a-busy-host.md) whose changes lie in this range.
+- The tests in [bugs/tests/tests-fail-on-a-busy-host.md](bugs/tests/tests-fail-on-a-busy-host.md) whose changes lie in this range.
 
 ## From 31b4cf8 to a9a667b
 
@@ -52,7 +52,7 @@ Another reviewer (a model), who wrote none of them, read these changes.
 
 | test | what was lost | now |
 |---|---|---|
-| `test_a_glob_takes_in_no_epoch_beside_the_output_that_it_was_made_of` (213c8a2) | Two unrelated outputs of ten records each could be joined into a folder beside them. | That commit refuses them. The check is back as `test_a_glob_takes_in_two_outputs_of_as_many_other_records`, and passes since [its fix](bugs/outputs-of-equal-size-refused.md). |
+| `test_a_glob_takes_in_no_epoch_beside_the_output_that_it_was_made_of` (213c8a2) | Two unrelated outputs of ten records each could be joined into a folder beside them. | That commit refuses them. The check is back as `test_a_glob_takes_in_two_outputs_of_as_many_other_records`, and passes since [its fix](bugs/inputs/outputs-of-equal-size-refused.md). |
 | `test_a_restore_keeps_the_latest_drains` (34a3488) | A drain that both began and ended after the backup. | It has that case again, and passes. |
 
 Changed with the product's behavior:

@@ -17,7 +17,7 @@ Only the earlier forms that are said to have run did so. The rest was judged by 
 
 | test | what was lost | now |
 |---|---|---|
-| `AFullWorkerThatBorrowsDictionariesNeverFallsSilent` | Its delay was halved after a failure. | With twice today's delay, five of six seeds fail. That is [an open bug](bugs/slow-borrowing-silences-a-worker.md), with a test that is expected to fail. |
+| `AFullWorkerThatBorrowsDictionariesNeverFallsSilent` | Its delay was halved after a failure. | With twice today's delay, five of six seeds fail. That is [an open bug](bugs/outputs/slow-borrowing-silences-a-worker.md), with a test that is expected to fail. |
 | `test_a_list_view_keeps_its_type` (50d14de8) | Its fix was taken back, and it became a test of the lost type. | The expected failure stands beside that test again. |
 | `test_reading_outlasts_a_worker_and_a_coordinator` (6880703d) | It read the epoch once before the fault, so that no worker needed the victim's dictionary. | Without that read it passed twelve of twelve runs, so the read is gone. |
 | `test_a_state_resumes_on_other_numbers_of_ranks_and_workers` | All its cases gained `set_epoch`, though only the one after a loop's end needs it. | The others run with and without. |

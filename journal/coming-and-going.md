@@ -1,5 +1,7 @@
 # Machines that come and go
 
+**Partly superseded** by [saying-stop](saying-stop.md). Nodes no longer guess that the whole cluster stops.
+
 ## The problem
 
 A reclaimed cloud machine gets two minutes' notice, and nobody is there to run `eshuf drain`. A dead machine kept `health` failing until
@@ -35,5 +37,5 @@ anything missing in the cluster keeps all silent workers. Missing spares of epoc
 ## Workers of 0.2.0
 
 That release stored only a count of machines, and the count may or may not include a drained one. Comparing etcd's revisions
-[guessed wrongly](bugs/upgrade-after-restart-invents-machine.md). A dataset's record names the holders of its document by id, on different
+[guessed wrongly](bugs/operating/upgrade-after-restart-invents-machine.md). A dataset's record names the holders of its document by id, on different
 machines. Those are now waited for by id, and any machine may fill the rest of the count.

@@ -1,5 +1,7 @@
 # Access that is withdrawn must stay withdrawn
 
+**Partly superseded** by [restore-opens-closed](restore-opens-closed.md). A restore no longer waits for a quorum of workers.
+
 ## The problem
 
 Three kinds of access came back or never ended. A signed address that `unshare` had ended worked again
@@ -34,7 +36,7 @@ a warning. The revocation has to be kept somewhere that outlives etcd, and a res
 A revoked token keeps its key in etcd, with an empty record. A restore never overwrites a key, so it only has to fetch the
 lists before it writes tokens. It insists on most machines, although one would nearly always do, because the first to boot
 may be one that was off at the revocation. What a later machine knows still takes effect within 5 s. A revocation takes
-effect before any worker is asked, and is [confirmed once half of the machines have it](bugs/many-revocations.md).
+effect before any worker is asked, and is [confirmed once half of the machines have it](bugs/restores/many-revocations.md).
 
 Shares and roots at first still came back. They can be given again after they were withdrawn, so we thought that a list
 that only grows could not describe them. It can, once each giving has a random id: the list then names a giving, and the

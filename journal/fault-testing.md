@@ -321,8 +321,8 @@ The simulator ran seeds 901 to 10,900 at `65749f0`. Five failed, where 0.3.0 had
 |---|---|---|
 | 2170, 6753 | After a reboot with notice, a copy did not come back, or a load did not end. | They pass. A late notice had left the new run drained (`3902fb2`). |
 | 3386 | A job beside a feud gave up its runs again and again. | It passes. The job had followed an outdated list of holders (`c731f5f`). |
-| 2611 | A read beside a slow machine did not end within 45 s. | It fails. It is [the slow sole holder](bugs/slow-sole-holder.md), which was fixed later. |
-| 6818 | With `--copies 1`, a read said after 90 s that records were lost. Their only holder was being drained, and rebooting. | It fails, and was [fixed later](bugs/read-told-of-loss-during-reboot.md). |
+| 2611 | A read beside a slow machine did not end within 45 s. | It fails. It is [the slow sole holder](bugs/outputs/slow-sole-holder.md), which was fixed later. |
+| 6818 | With `--copies 1`, a read said after 90 s that records were lost. Their only holder was being drained, and rebooting. | It fails, and was [fixed later](bugs/outputs/read-told-of-loss-during-reboot.md). |
 
 At `c020fd7`, seeds 11,001 to 13,000 passed, and so did 200 more seeds of mass losses.
 

@@ -1,7 +1,7 @@
 # What testers made of the first fixes after 0.4.0
 
 Ten independent testers (models) reported 97 bugs. Three of them tested 0.4.0, and found 38. The other seven tried to break the fixes, and about half of
-their finds were caused by a fix. One of those lost data, so [that part of its fix was taken back](bugs/long-stalls-stop-all-jobs.md).
+their finds were caused by a fix. One of those lost data, so [that part of its fix was taken back](bugs/jobs/long-stalls-stop-all-jobs.md).
 
 Two recorded runs under about 60 faults each, with 34,479 and 18,682 events, showed no loss and no wrong byte. The second showed the false 401 before a restore,
 which was fixed afterwards. No recorded run has the last fixes.

@@ -45,6 +45,22 @@ A wrong guess: that senders bound `mixed`. They did at first. In the end the slo
 - **An heir that lacks its piece of one run has the whole wave come again.**
 - Small jobs still make all their runs before any is pulled.
 
+## The coordinator, looked at again
+
+All figures are of `both` with 800 stand-ins and 30 GB each, one run each on a busy machine, where the same program varies by a fifth.
+
+| | seconds of the coordinator's loop | times the ideal |
+|---|---|---|
+| before | 39 | 1.64 |
+| the same without `malloc`'s fast bins, by which the coordinator had paid for what the stand-ins free | 28 | 1.64 |
+| a run's places packed, and worked out once for each wave: a quarter fewer bytes, and no gain in time | 29 | 1.64 |
+| splits in a few rounds: 259,000 runs in place of 471,000 | 22 | 1.36 |
+
+That is still 57% of the job's time. I guessed that the waves were too small, but larger stripes changed no count. A steady job of 400 workers has only 69 waves.
+Most runs are repeats, or stripes that were cut between holders, so those are what to reduce.
+
+With 4,000 stand-ins the job took 1.47 times the ideal, but 405 s of the coordinator's loop, which is 9.5 times its length. It made 1.5 million runs, and lists of runs were 10.8 of the 13.8 GB on the coordinator's connections.
+
 ## The stand-ins
 
 `full_job` now models the exchange as a fluid, in steps of 40 ms. A sender's link pays for all receivers at once, a repeated wave costs a whole read,

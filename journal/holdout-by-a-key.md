@@ -1,7 +1,7 @@
 # A holdout by a key column
 
 **Problem.** A [holdout by content](holdout-by-content.md) draws on all of a record's bytes. A cleaned text, a new column or a widened integer makes another record, and so does
-[another writer's physical type](bugs/holdout-by-physical-type.md). With a holdout of a tenth, nine in ten validation rows are then trained on. Released draws cannot change.
+[another writer's physical type](bugs/runs/holdout-by-physical-type.md). With a holdout of a tenth, nine in ten validation rows are then trained on. Released draws cannot change.
 
 **The draw.** It takes the size and CRC-32 of the key's text, as the draw by content does of a record, under a label of its own.
 An integer's text is its digits, so widths and signs of types do not matter, and neither does a tool that turns ids into strings.
@@ -16,7 +16,7 @@ SHA-256 would have fewer collisions, but two keys that collide only share a side
 | In the partition task, where the draw by content is | Chosen. Witnesses, rebuilds and the audit already handle a draw that needs the bytes. |
 
 The cost is that workers must decompress, which a draw by content avoids through the CRC in each coded head. So a partition task now carries the dictionaries of its blocks, up to 64 KiB each.
-Only the pieces up to the key are decoded, and a Parquet row's long values are passed over without decoding. Nothing here has been timed yet.
+A JSON line is decoded whole, and a Parquet row's long values are passed over without decoding.
 
 **The parser.** A worker of 64 MB has 6.4 MB of heap and takes records of 8 MB, so the parser must take its input in pieces. These were judged from their interfaces, not measured:
 
@@ -38,3 +38,8 @@ microseconds and nanoseconds move. `content:unchecked` makes the very job that `
 
 **Fuzzing.** An independent tester (a model) compared the JSON reader with nlohmann's parser on 1.8 million fuzzed inputs. They differed only in that Boost refuses
 an exponent beyond 32 bits, which fails the job with the record's name.
+
+**A key that occurs twice.** The reader first stopped at the first member of the name, while Python, `jq` and JavaScript keep the last. So a filter or a holdout could judge another value than
+the one that the trainer sees. Refusing such a line would need the same reading to its end, so the last now counts. A line that is malformed after the field is refused too, since it may hide a later one.
+That costs a holdout the parsing of each whole record. For 313 MB of source code with the key first, the local command went from 0.66 to 0.75 CPU-seconds to 1.44 to 1.58, in three alternating runs.
+It could pass over long strings as [filters](filters.md) do, but a key may itself be long and a record comes in pieces, so that was not built.

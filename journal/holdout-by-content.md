@@ -1,6 +1,6 @@
 # Holding out by content, and going on after an epoch
 
-*`--after`, the file `_sources` and the `mixture` of `Client.epochs` were taken out before the release of 0.3.0.*
+*`--after`, the file `_sources` and the `mixture` of `Client.epochs` were taken out before the release of 0.3.0. They came back later: see [changing-a-run](changing-a-run.md).*
 
 ## The problems
 

@@ -120,7 +120,7 @@ Readers advance through the epoch together, so they used only about 14 of the 60
 ### Every machine loads at once
 
 Ten network namespaces with links of 78 Mbit/s each loaded a part of 36 MB, for which the links allow 7.7 s. That took 13.0, 13.5 and 14.5 s, and the busiest machine sent 3.1 to 3.4 bytes for
-each of its part. [The cause](bugs/parts-give-up-sound-copies.md) was not the queues. Without it, the load takes 11.3 to 11.5 s, and the busiest sends 2.3.
+each of its part. [The cause](bugs/loads/parts-give-up-sound-copies.md) was not the queues. Without it, the load takes 11.3 to 11.5 s, and the busiest sends 2.3.
 
 ## In turn with 0.3.0
 

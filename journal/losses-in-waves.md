@@ -1,5 +1,7 @@
 # What a loss costs a job in waves
 
+**Partly superseded** by [splits](splits.md). They replaced its rules for slow workers.
+
 ## The problem
 
 On [the deep bed](deep-bed.md), a healthy job took 58.8 s. It took 107.5 s with a lost rack and 107.7 s with a lost tenth of a cache, where the target is 104. The
@@ -34,7 +36,7 @@ Real machines showed that a slightly slow receiver is the common case, and that 
   not been idle for a while and is 15% slower than all but a few others. Second attempts doubled what counts as usual, which lifted the verdict that had caused them.
 - **A hiccup of a second cost 7 to 10 s.** One verdict made the worker a suspect for half a minute. Now only lateness that lasts adds to the score, second attempts are called off when the first keeps up,
   and each relapse brings four times the rest. With a short memory alone the slow receiver was taken back, and with a long one alone the hiccup lasted, so either may lift a verdict, the short one
-  by a stricter rule. That [still flickered](bugs/verdicts-on-receivers-flicker.md).
+  by a stricter rule. That [still flickered](bugs/jobs/verdicts-on-receivers-flicker.md).
 - **A disk that became slow near the end** was waited for 14 s, and its second attempts were then starved. A task that gains nothing is now taken to need as long for each open wave: 112 to 94 s.
 - **Each loss made three healthy workers late,** since their pulls from the dead hung. Such a task is now measured afresh.
 

@@ -56,3 +56,15 @@ We had expected one rank of 64 to be the worst gap, but that was `to_pylist`. Co
 One rank of 64 still pays for most of a folder. With texts of 2.5 kB, a third of its time is Snappy on the pages with its rows, and a quarter the CRC of the whole row group.
 Each page's header has the page's CRC, so the group's CRC can be combined from the headers, and only the decoded pages need a check. That was built: 6,100 to 6,400 rows a CPU-second became 8,100 to 8,300, in three runs each.
 But it moves work into the interpreter, and showed no gain on the clock, so it was taken back. Texts of 250 bytes need every page, and the pages of a list do not say which rows they hold. More takes smaller pages and an index of them, which changes the shards.
+
+## JAX's speed
+
+`bench.reading.under_jax` has two processes read lines of 300 bytes from two workers, 256 each in a step. These are medians of three runs on a busy machine, with all on a few shared cores.
+
+| way | 2,000 records: seconds | 4 million: CPU-seconds | seconds | first batch |
+|---|---|---|---|---|
+| records only | 0.06 | 4.3 | 3.7 | 0.22 |
+| each batch as a global array | 0.11 | 7.7 | 5.4 | 0.26 |
+| the second half, from a bookmark | 0.06 | 2.1 | 1.7 | 0.07 |
+
+A resume costs what is left to read, and `to_array` takes 0.2 ms.

@@ -2,7 +2,7 @@
 
 **Problem.** `keep_last` inferred a run from its jobs' dataset ids, resolved repeats, exclusions and seed. A takedown, or a pattern that matched one more dataset,
 therefore began another run, and the old epochs stayed for ever. Python made up for that with about 100 lines that listed jobs, fetched their recipes and guessed which were its own.
-[Two](bugs/takedown-keeps-old-phases.md) [bugs](bugs/run-removes-another-runs-epoch.md) had shown that a resumed run and a second run can send the same requests.
+[Two](bugs/runs/takedown-keeps-old-phases.md) [bugs](bugs/runs/run-removes-another-runs-epoch.md) had shown that a resumed run and a second run can send the same requests.
 
 **Choice.** A job stores its run's name, and the cluster alone decides what goes. A dry run lists the epochs that a job would replace, so Python removes only what it is told.
 The default name is a hash of the request as written, without exclusions, `--after` or `--consumed`.
@@ -46,7 +46,7 @@ A check in the job's driver would not need that, but a dry run would then not sh
 | A file that was downloaded again between two loads has a new time, and so came twice. Two datasets of 0.5.0 from one temporary path with equal counts were refused. | Files of one path and count are now compared by the digests of the blocks around them. Small files share a block, so where that block differs, the identities still decide, and old datasets are still refused. |
 | Each request compared all files again. A dry run on 3,000 datasets of 30 files took 322 ms of the coordinators' CPU, against 85 ms in 0.5.0. | A coordinator remembers the sets that passed. Its first request still takes 450 ms and fetches each document, and three later ones took 55 to 105 ms, against 71 to 75 ms in 0.5.0. |
 
-The rule for forks without a name stays. Without it, a script of 0.5.0 with two forks loses the slower one's only epoch, [as it once did](bugs/keep-last-removes-another-branch.md).
+The rule for forks without a name stays. Without it, a script of 0.5.0 with two forks loses the slower one's only epoch, [as it once did](bugs/runs/keep-last-removes-another-branch.md).
 With it, an unnamed run that goes on with `--after` keeps the epoch that it had shuffled ahead. That can be removed by hand, and `--run` prevents it.
 
 These held:

@@ -63,5 +63,36 @@ In the same rounds the three commands took 6.08 s for `jsonl.zst` (5.99 to 6.16)
 floors the ratios are 2.6, 2.2, 3.3 and 2.2, so **no target is shown to be met**.
 
 For `jsonl.zst`, all processes use 19 CPU-seconds a GB, where the floor uses 10. Cores are three quarters busy, so overlapping the steps could gain a quarter at most, and I did not build it.
-In a profile on a busy machine, clearing fresh pages took 11% of all time, and eshuf's side of the signed SHA-256 under 4%. Shards of Parquet are still written by the client, whose link
-will bind on a real cluster.
+In a profile on a busy machine, clearing fresh pages took 11% of all time, and eshuf's side of the signed SHA-256 under 4%.
+
+## Fewer passes over memory
+
+A plain block was read four times after its decoding: for its digest, its CRC, the write, and its pages' CRCs. Now each 256 KiB go through those while they are in the cache, and the
+CRC is the pages' last. A shard's writer likewise sums, spools and hashes in such steps. Old and new took turns on 32 quiet cores. The two changes were not timed apart.
+
+| shape | floor | before | after | ratio | CPU-seconds a GB: floor, before, after |
+|---|---|---|---|---|---|
+| `jsonl.zst` | 1.74, 1.78, 1.74 | 3.86, 3.87, 3.94 | 3.75, 3.66, 3.80 | 2.15 | 9.0, 15.9, 15.2 |
+| `tokens` | 1.31, 1.38 | 4.13, 3.97 | 3.72, 3.77 | 2.78 | 6.6, 15.8, 14.6 |
+
+**Both targets are still missed, and closing gaps will not meet them.** With all cores busy throughout, 15.2 CPU-seconds a GB would be 1.6 times the floor, and 14.6 would be 2.0 times.
+The local command, which has no blocks, exchange or segments, takes 1.43 times. This is where a slower run of `jsonl.zst` spent its 5.2 s before the changes:
+
+| share of 32 cores | use |
+|---|---|
+| 28% | Idle. Nearly all cores wait for 0.2 s at the start, 0.25 s around the seal, 0.1 s after the commit, and 0.35 s while the coordinator finishes the folder. None of it is a poll. |
+| 20% | MinIO, which also checks the signed SHA-256. |
+| 22% | The kernel for eshuf: 6% writes blocks and segments, 4% reads them, and most of the rest is sockets. |
+| 10% | zstd. |
+| 17% | Copies, checksums, SHA-256 and all of eshuf's own code. |
+| 3% | etcd. |
+
+**Not built.** Partitioning during the load would save a block's write and read, about 5%, but a job would then begin without its dataset. An export cannot begin before the commit.
+Unsigned parts would save 6%, but the benchmark's store has no TLS, and there the signature is all that guards the bytes.
+
+## Against Spark on 8 machines: the question, before the run
+
+Is a first epoch, load included, now twice as fast as Spark on 8 real machines? One machine cannot say, since Spark pays for its network there.
+
+No. 8 machines of 4 cores had 30 GB of prose, 2 GB of memory each and no caps, with c79496ce. After a warm-up, a cache's load and job took 23.5 and 22.5 s, and files in place 13.4 and 13.6 s.
+Spark took 23.1 s in the one turn that ended before I gave the machines back, with 16 partitions a core. So a cache only equals Spark, and files in place are 1.7 times as fast. The cause was not measured.

@@ -2,8 +2,8 @@
 
 **The problem.** Records came twice, with exit status 0: from `-of-00002` shards beside `-of-00003`, from backups and
 half-finished downloads, and from part of an earlier output. Dolma's `attributes/` became records. Testers (models) found
-these after thirteen earlier fixes of the same kind, from [a shell's `data/*`](bugs/output-under-shell-glob.md) to
-[a folder for each run](bugs/epochs-in-run-folders.md).
+these after thirteen earlier fixes of the same kind, from [a shell's `data/*`](bugs/inputs/output-under-shell-glob.md) to
+[a folder for each run](bugs/inputs/epochs-in-run-folders.md).
 
 **Why those fixes had holes.** Each tried to tell, from the list of paths and from the folders around them, whether a shell had
 expanded a glob or the user had typed the names. The two give the same arguments, so every such test has a command that it gets

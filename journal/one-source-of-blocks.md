@@ -4,7 +4,7 @@
 
 `RunPlanner` had 431 lines and 27 members. It chose workers, cut runs, streamed, waited for holders and judged mounts, and no part could be tested
 without a cluster. [Waves](waves.md) need the same blocks in another order, and reading a source again needs a place where a block has no holder.
-A [hang](bugs/in-place-bad-sector-never-ends.md) had also come from counts of files' failures that lived among the runs.
+A [hang](bugs/jobs/in-place-bad-sector-never-ends.md) had also come from counts of files' failures that lived among the runs.
 
 ## The parts
 
@@ -29,5 +29,5 @@ They will need a way to remove a used run from the table that does not count as 
 ## What it ended
 
 In-place files had a rule of their own for silent workers, with two guesses in it. Beside the rule for stored blocks it was plainly the same question,
-and [that bug](bugs/in-place-job-fails-while-reader-restarts.md) went with it. The [other open ones](bugs/job-gives-up-intact-input.md) stay: each has two
+and [that bug](bugs/jobs/in-place-job-fails-while-reader-restarts.md) went with it. The [other open ones](bugs/jobs/job-gives-up-intact-input.md) stay: each has two
 causes that look alike to any observer.

@@ -40,7 +40,7 @@ priorities only among equal ranks. So the looks, with rank 0, went before every 
 which filled the line, and the requests did all the waiting. The coordinator's event loop and the driver of large jobs had
 been suspected too. They were not timed, but the waits for a turn alone are as long as the delay. The simulator has no such line.
 
-A background call then stood in line as a request that came a second later. It has since got [a line of its own](bugs/drain-starves-on-overloaded-host.md). The log also showed that a fifth to a third of all calls
+A background call then stood in line as a request that came a second later. It has since got [a line of its own](bugs/drains/drain-starves-on-overloaded-host.md). The log also showed that a fifth to a third of all calls
 read tokens and teams, and that half of those repeated a read of the last 300 ms. Requests now share the read of a token. And the
 healer reads an ended job in one call instead of two.
 

@@ -9,6 +9,12 @@ two buckets we enumerated the damage: a total variation of 1/6 for capping, 5/24
 bytes, and 1/3 for equal packets. So the order was fixed first, as a function of the seed, the epoch
 and the record count, before any code that moves records.
 
+| shortcut, with four records and two buckets | probabilities of the 24 orders |
+|---|---|
+| equal packets: each sender gives each bucket one record | 0 or 1/16 |
+| buckets capped at two, late records redirected | 1/32 or 1/16 |
+| redraw when two large records overflow a bucket | from 1/48 to 7/96 |
+
 ## The options
 
 | option | cost a record | why not |

@@ -108,3 +108,11 @@ The two versions ran in turn, three times each, with Python 3.11. Commit 1cf08e0
 
 The larger requests cost more memory than the heap shows. A process that reads all tokens from a cluster peaked at 334 to 368 MB, and one rank of 8 at 165 to 195. In two smaller runs each,
 its heap peaked at 83 MB with requests of 8 MiB and at about 100 with 16, but the process at 212 to 231 and at 275 to 286. We suspect that the allocator keeps freed bodies for each thread, and did not trace it.
+
+## Parquet by pages
+
+A rank of 64 needs three or four of a row group's 35 pages of text, but read and checked them all, because the index has only one CRC for each group. Checking pages by their own CRCs alone
+would not tie them to the index. But CRCs can be joined, so the headers' bytes and the CRCs in them give the group's CRC without the other bodies.
+
+For rows of 3 kB, that took a rank from 4,400 to 4,700 rows for each CPU-second up to 6,000 to 6,300, in turn on an overloaded machine. What is left is mostly pyarrow's decoding of
+900 kB for the 130 kB that are wanted. Only smaller pages would cure that, and they would change the shards' bytes. From a bucket the group is still fetched whole, since each header tells where the next one is.

@@ -34,7 +34,10 @@ checked and closed in one call. On a busy machine, that alone took the worker fr
 took longer than the workers. It compared names through a locale, resolved every folder again for each file, and built the whole list twice. Those took it from 7.6 to 3.0 s.
 
 The aim was a fifth of the old time, and this is a third. The client's 3 s are on one thread, and no step has more than a quarter of them: listing, the rules, real paths,
-identities and the list. They would have to run beside the workers' reading.
+identities and the list.
+
+So the listing and the rules now use several threads, and real paths and identities are found once, beside the workers' reading. A test for pipes had also gone through all files for each unit.
+In turn, the load took 4.78, 4.31 and 4.52 s before, and 2.93, 2.92 and 3.58 s after. Against the 13.2 s above that is 0.22, so the fifth is narrowly missed. Building and sealing the list is what is left.
 
 **Parquet.** Starting `eshuf-arrow` takes 57 ms, about as long as reading a small unit. A reader now takes one unit after another. An idle one outside the pool would break
 `--memory`, so it keeps its grant. That passes the pool's line, in which a job may be waiting, so a reader takes no new unit after 2 s. One that has failed is never used again.

@@ -45,7 +45,7 @@ that was then too small to use. It is now filled whole.
 In 107669 and 115853, a machine became slow for good, and read an epoch without spares so slowly that a read
 passed the 45 s. That is how the logs read; I did not trace each step. Nothing rebuilds a segment whose only
 holder still answers. Rebuilding whatever readers complain of for ten seconds would cover most such seeds, but
-it would also start rebuilds on a cluster that is merely overloaded, so I did not build it. It was [fixed later](bugs/slow-sole-holder.md).
+it would also start rebuilds on a cluster that is merely overloaded, so I did not build it. It was [fixed later](bugs/outputs/slow-sole-holder.md).
 
 Seeds 1 to 50,000 had one failure at `0a6ffea` (15484 above), and seeds 50,001 to 100,000 had none at `b3238f5`.
 
@@ -108,11 +108,11 @@ About 50,000 fresh seeds ran on a dozen commits, while the engine changed. The l
 
 | complaint | cause | age |
 |---|---|---|
-| a drain ended with blocks on two machines | [another machine had given notice](bugs/drain-ends-beside-a-notice.md) | old |
-| a document stayed in two racks | [the third was full between two of the healer's rounds](bugs/rack-that-was-briefly-full.md) | old |
-| a load ran too long | [two workers could not reach each other](bugs/load-slow-beside-a-feud.md) | old |
-| a load gave up after a fault had ended | [most blocks had no last try](bugs/load-gives-up-without-a-last-try.md) | old |
-| a read ran too long, twice | [a slow sole holder](bugs/slow-sole-holder.md), which once held the whole epoch | old |
+| a drain ended with blocks on two machines | [another machine had given notice](bugs/drains/drain-ends-beside-a-notice.md) | old |
+| a document stayed in two racks | [the third was full between two of the healer's rounds](bugs/healing/rack-that-was-briefly-full.md) | old |
+| a load ran too long | [two workers could not reach each other](bugs/loads/load-slow-beside-a-feud.md) | old |
+| a load gave up after a fault had ended | [most blocks had no last try](bugs/loads/load-gives-up-without-a-last-try.md) | old |
+| a read ran too long, twice | [a slow sole holder](bugs/outputs/slow-sole-holder.md), which once held the whole epoch | old |
 | a job whose input was lost never ended | it stood aside for a source that it did not have, which began its 90 s anew | new |
 | a worker's event loop waited for its disk, twice | a failed cut of a segment cancelled the others (`ada1803f`) | new |
 
@@ -129,9 +129,9 @@ with a loss or a wrong answer. Each was replayed on the build where it failed. E
 
 | seeds | complaint | cause | now |
 |---|---|---|---|
-| 82915 | a job stayed at committing | [it tried every block on a machine that could fetch none](bugs/commit-tries-every-block-in-vain.md) | fixed |
-| 13802 | a job ran too long | [a machine reached only half of the others](bugs/slow-way-round-a-feud.md) | open |
-| 33933 | a download ran too long | [it went through a slow worker](bugs/download-stays-with-slow-worker.md) | open |
+| 82915 | a job stayed at committing | [it tried every block on a machine that could fetch none](bugs/jobs/commit-tries-every-block-in-vain.md) | fixed |
+| 13802 | a job ran too long | [a machine reached only half of the others](bugs/jobs/slow-way-round-a-feud.md) | open |
+| 33933 | a download ran too long | [it went through a slow worker](bugs/outputs/download-stays-with-slow-worker.md) | open |
 | 79510 | a segment had one copy | It had two. The simulated operator's drains leave no marks, so a restore undid one, and the check still left that machine out. | the operator drains before the backup |
 | 131619, 154736 | the process never ended | On a cut link, the fake network counted bytes as arrived that it would not give. A real socket cannot do that. | it counts none |
 | six | a read ran too long | My new simulated ranks waited in turn for one dead worker, 10 s each. | they stop at the first failure |
@@ -141,11 +141,11 @@ with a loss or a wrong answer. Each was replayed on the build where it failed. E
 
 Their commit was not noted, so I built about 25 commits of that hour, and replayed the three seeds on each. The compiler's cache made that a matter of seconds.
 
-- **21687** fails at `38400115`, and [its cause was still there](bugs/document-waits-for-a-rebooted-worker.md). It had passed for hours only because the dice had shifted.
+- **21687** fails at `38400115`, and [its cause was still there](bugs/loads/document-waits-for-a-rebooted-worker.md). It had passed for hours only because the dice had shifted.
 - **22221** fails on a commit from before a rebase. It reads an epoch without spares beside a machine that is slow for good, and nothing is rebuilt. From the log,
-  that is the [slow sole holder](bugs/slow-sole-holder.md).
+  that is the [slow sole holder](bugs/outputs/slow-sole-holder.md).
 - **30502** failed on none, so its cause is unknown. Its scenario, ten reboots with notice, passed 600 times with other dice on the old code, and 3,000 times on the new.
-- **"0 of 0"** was [a right refusal with a wrong number](bugs/restore-needs-0-of-0.md).
+- **"0 of 0"** was [a right refusal with a wrong number](bugs/restores/restore-needs-0-of-0.md).
 
 ### Planted bugs in the new mechanisms
 

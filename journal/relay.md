@@ -1,5 +1,7 @@
 # Fewer requests among many small workers
 
+**Superseded** by [seats](seats.md).
+
 ## The problem
 
 An order task asks every source for its piece of one range. Among 1,000 workers with 12 MB each, that is a million requests

@@ -1,7 +1,7 @@
 # A restore opens closed
 
 **Problem.** A backup cannot know what was withdrawn after it. Release 0.5.0 tried to find out: a withdrawal was confirmed only once half of the machines of every backup had recorded it,
-and a restore waited until it had heard one of those. The entries under `bugs/` that begin with `restore-` show how that went. Each fix added a list or a count, and two leaks stayed open.
+and a restore waited until it had heard one of those. The entries under `bugs/restores/` that begin with `restore-` show how that went. Each fix added a list or a count, and two leaks stayed open.
 In the first, the disks that answer are exactly as they would be if nothing had followed the backup, so no rule over those disks can tell. `vote-empty` lost withdrawals too, and asked nobody.
 The price was a 503 on every removal during an outage, which is when an operator most wants to revoke or free something.
 

@@ -3,8 +3,8 @@
 ## The problem
 
 SIGTERM meant "drain" for one machine and "just stop" for all of them, and the nodes had to work out which. Metadata hosts said farewell, nodes asked workers whether they stayed,
-and six time-outs decided. Each version of that rule was broken by the next tester (a model): see `bugs/` from [notice-given-up-for-a-guess](bugs/notice-given-up-for-a-guess.md) on.
-The last case cannot be fixed by any rule. Notice to all workers, while the only host restarts, looks exactly like a stop of the cluster, and [lost the data](bugs/notice-taken-for-a-stop.md).
+and six time-outs decided. Each version of that rule was broken by the next tester (a model): see `bugs/drains/` from [notice-given-up-for-a-guess](bugs/drains/notice-given-up-for-a-guess.md) on.
+The last case cannot be fixed by any rule. Notice to all workers, while the only host restarts, looks exactly like a stop of the cluster, and [lost the data](bugs/drains/notice-taken-for-a-stop.md).
 
 So SIGTERM always drains, and `eshuf cluster stop` says the other thing.
 
@@ -21,10 +21,10 @@ The stop also ends drains that are under way. Slurm's `scancel` signals the node
 ## What stayed, and what it costs
 
 A metadata host still stays for other nodes' drains. That is now one predicate in its coordinator, over each node's last call, in which a node that has never called counts as undecided.
-That closed [the host that has just started](bugs/new-host-misses-a-paused-node.md) without the blanket wait of 30 s that had been rejected there.
+That closed [the host that has just started](bugs/drains/new-host-misses-a-paused-node.md) without the blanket wait of 30 s that had been rejected there.
 
 A node in maintenance that reaches no coordinator now waits, since only the farewells proved that the maintenance had not been ended. Trusting its last news
-[has lost data](bugs/ended-maintenance-ends-a-drain.md). A cluster that is signalled without the command takes its whole `--drain-on-term`, and loses nothing.
+[has lost data](bugs/drains/ended-maintenance-ends-a-drain.md). A cluster that is signalled without the command takes its whole `--drain-on-term`, and loses nothing.
 
 The code for leaving went from about 650 lines to 430, the coordinator's side of the new command included. The node's part went from 412 lines to 170.
 
@@ -53,3 +53,8 @@ Counting only such epochs' spares would be finer, but needs a field in the heale
 | A node in maintenance without a coordinator | It waited, and stopped undrained once one was back. |
 
 The probe still never passes with one copy. A probe that passed there would let a rollout destroy data, so such a cluster has to choose `/healthz`. `cluster stop` now leaves an event if etcd answers.
+
+## A stop that lost its answer
+
+`eshuf cluster stop` once failed on a busy machine although all nodes had stopped. Without a quorum the call waits out its 7 s, and answers at its next wake-up. The stop was told only up to the deadline itself,
+and the host's own node asked 5 ms after that, heard no stop, and ended the coordinator before it had answered. The stop is now told up to the answer. No test forces that gap.

@@ -1,5 +1,7 @@
 # One rule for whatever is late
 
+**Superseded** by [splits](splits.md).
+
 ## The problem
 
 A driver allowed one attempt for each range, so it had to find the guilty before it could act. That took seven

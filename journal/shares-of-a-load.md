@@ -37,4 +37,5 @@ With their rough speeds it is 1.15. If most workers end so soon, the test is sti
 Copies that a client sends still go by bytes, unless a worker has four times its share of the calls. A lower factor would take blocks off the [fixed sets](few-sets-of-holders.md), and the
 healer would even them out again. With three copies, a job can choose a quick holder anyway.
 
-Shares do not look at free space. A worker refuses what would use its reserve, and the healer moves a cache once one disk fills long before another.
+Speed raises a share only up to a third of that disk's free space, which leaves room for an epoch and its spares. A quick link once filled a small disk, which then had no room for the
+segments that its speed would have earned. An even share can still fill one. A worker refuses what would use its reserve, and the healer moves a cache once one disk fills long before another.

@@ -1,6 +1,6 @@
 # One slow machine among many jobs
 
-This design was replaced at `85b46fe`; see [second-attempts.md](second-attempts.md). The figures that it links to were in
+**Superseded** by [second-attempts](second-attempts.md) at `85b46fe`. The figures that it links to were in
 `docs/recovery-times.md` until then.
 
 ## The problem

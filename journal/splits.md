@@ -44,7 +44,16 @@ is stuck whenever its driver is away. Those now get 10 s.
 
 ## What remains
 
-- `mixed` and `borrowed` miss their targets of 1.25 and 1.30. A worker with a small share shows too little idle time, so a quick or recovered one is underrated.
+- `mixed` and `borrowed` miss their targets of 1.25 and 1.30. [Rounds of splits](rounds-of-splits.md) replaced the rules for when to split.
 - Speed is measured in slots. Very uneven records count as noise, which delays right splits.
 - Scores and the slack of the membership stay. Without scores, each small job would spend about a second on finding the same slow machine.
 - The straggler rules did not get shorter: with the forecast, they have about as many lines as the old ones.
+
+## Two ways in which a stalled task was never moved
+
+A test of a hanging disk once stood for four minutes beside an idle worker. With two workers at work the stalled one was the median, and no worker counts as more than three times as quick as that.
+So once the first seconds had passed without a split, every heir seemed slower than waiting: in a unit test an idle worker's speed fell to 6e-13 of what it was. Stalled workers are now left out of the median.
+With the other workers paused for a second or two, the program before stood in 4 of 4 runs, and the new one ended in 12 of 12.
+
+A tester (a model) then found a second way. An heir's room was counted in tasks and compared with cells, so one heir could never take a task of eight. An idle worker now takes all that is stalled, a few at a time.
+With two workers of which one hangs, 14 of 14 jobs then ended, in 15 to 83 s, where none had. 280 healthy jobs had no split, before or after.

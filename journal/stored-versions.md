@@ -18,7 +18,7 @@ showed two that did not refuse it:
 | A version for the whole folder, in the identity file | chosen. It has a CRC of its own, so damage and a later version are told apart, and the worker stops before it opens a blob |
 
 Only the second was built. It did not hold if a downgrade and a damaged identity file came together; see
-[bugs/downgrade-with-damaged-identity.md](bugs/downgrade-with-damaged-identity.md).
+[bugs/operating/downgrade-with-damaged-identity.md](bugs/operating/downgrade-with-damaged-identity.md).
 
 ## The stored cluster in the tests
 

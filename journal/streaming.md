@@ -1,6 +1,6 @@
-*[Waves](waves-again.md) have replaced streaming.*
-
 # Sending while reading
+
+**Superseded** by [waves-again](waves-again.md).
 
 ## The problem
 

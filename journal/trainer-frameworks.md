@@ -1,5 +1,7 @@
 # Ranks and resuming under Lightning and Accelerate
 
+**Superseded** by [a-stated-place](a-stated-place.md).
+
 ## The problem
 
 The dataset took its rank when it was made, and fell back to rank 0 of 1. Lightning starts the other

@@ -1,10 +1,12 @@
 # Frameworks by their public hooks
 
+**Partly superseded** by [a-stated-place](a-stated-place.md). Loaders and datasets no longer have a state.
+
 ## The problem
 
 Three rounds of fixes had made an `EpochLoader` resume exactly under Lightning and Accelerate with no change to the program. The
 price was 700 lines that walked the call stack, replaced methods, read 13 private attributes, hooked every optimizer to guess which
-loader trains, and told one loop from another by a pipe's inode. Each guess had needed a fix of its own (see `bugs/accelerate-*`), and a
+loader trains, and told one loop from another by a pipe's inode. Each guess had needed a fix of its own (see `bugs/trainers/accelerate-*`), and a
 new release of either library could have broken any of them without an error.
 
 ## Lightning
@@ -41,7 +43,7 @@ assignments of the callback, and one before Lightning had measured a new loader.
 loader trains, and nothing is left to guess. `prepare` could have stayed legal, with an error only at `save_state`, but that would come after
 hours of training. It also kept every loader, with its workers and descriptors.
 
-The tests that `bugs/accelerate-*` name went with those guesses. `tests/trainers/test_accelerate.py` has their situations.
+The tests that `bugs/trainers/accelerate-*` name went with those guesses. `tests/trainers/test_accelerate.py` has their situations.
 
 The bookmark's state is one text, since `torch.distributed.checkpoint` loads only the keys that a fresh object has.
 

@@ -1,5 +1,7 @@
 # Feeding trainers by position
 
+**Partly superseded** by [a-stated-place](a-stated-place.md). Loaders and datasets no longer have a state.
+
 ## The problem
 
 Ranks with unequal batch counts hang, and a checkpoint should resume on another number of ranks with

@@ -75,5 +75,5 @@ Each row had all 32 cores, and is `bench.first_epoch --warmups 0`: seconds, as t
 | `one.gz` | 10.6 | 0.15 | 0.40 | 2.60 | 4.07 (3.67 to 4.28) |
 | `small-files` | 20.2 | 0.17 | 0.44 | 0.20 | 103 (99 to 148) |
 
-In `bench.epoch.large_workers`, each of two workers shuffled 3.7 GB/s (3.0 to 3.8), half of it by socket, for 3.3 CPU-seconds a GB. A lone worker, which uses no socket, shuffled
+In `bench.epoch.large_workers`, each of two workers shuffled 3.7 GB/s (3.0 to 3.8), half of it by socket, for 3.3 CPU-seconds a GB, perhaps beside the deletion of the epoch before. A lone worker, which uses no socket, shuffled
 8.5 GB/s (8.2 to 8.8) for 2.8. No setting makes a worker send all its bytes by socket, or use the pieces of a larger job, so that case has no benchmark.

@@ -1,5 +1,7 @@
 # Waves, the second time
 
+**Partly superseded** by [flow-of-runs](flow-of-runs.md). The barriers between waves are gone, and [splits](splits.md) replaced its detector of stragglers.
+
 ## The problem
 
 With data of eight times the workers' memory, 0.3.0 took 102 s where the links allow 52. Each byte was read twice and written twice. At 120 TB its

@@ -1,5 +1,7 @@
 # One pass, in waves
 
+**Superseded** by [waves-again](waves-again.md).
+
 This entry tells how waves were first built. They were taken out before 0.3.0, and [built again](waves-again.md) after it.
 
 ## The problem

@@ -97,7 +97,9 @@ received about 4 MB/s, and the slow ones less, in proportion to their shares. Al
 - In that stretch the workers sent 6.9 MB/s each and received only 4.2. I did not find where the rest went.
 - The driver's machine was not sampled in that job. In the fourth, its traffic grew from 1 to 3.6 MB/s as the job went on, and its host took up to 38% of its two cores. So the driver may be what all wait for.
 
-The cause is not established. [Workers that hardly run](bugs/starved-workers-set-the-pace.md) slow a simulated job too, and may be the same fault.
+The cause is not established. [Workers that hardly run](bugs/jobs/starved-workers-set-the-pace.md) slow a simulated job too, and may be the same fault.
+
+On a third set of machines, three jobs of 1f3e4c5a took **64.6, 65.3 and 66.5 s.** They sent each byte 1.06 times, read it 1.15 to 1.33 times and wrote it 1.15 to 1.19 times. They did not run in turn with 0.5.0, and were not read back.
 
 ## 497 machines again
 
@@ -121,7 +123,7 @@ The machines are now busy with links and disks, but they move too much: each byt
 
 ## The wide test and the crowd test
 
-0.5.0 and a32c8178 ran in turn on 32 quiet cores, three times each. **Both tests got slower,** and the cause has not been traced. The crowd's small jobs were already slower before the new exchange (1.10, 1.14 and 0.48 s against 0.53, 0.36 and 0.44).
+0.5.0 and a32c8178 ran in turn on 32 quiet cores, three times each. **Both tests got slower,** for [four causes](slower-than-050.md). The crowd's small jobs were already slower before the new exchange (1.10, 1.14 and 0.48 s against 0.53, 0.36 and 0.44).
 
 | seconds | 0.5.0 | new |
 |---|---|---|
@@ -136,4 +138,138 @@ The crowd makes 214,000 pulls, where 0.5.0 makes 139,000.
 
 ## Simulated seeds beyond CI's
 
-Of 2,500 further seeds of `simulate` on 6cbb40b6, two fail, and neither is traced. In seed 3421 a job that has been taken over stays in `planning`. In seed 3445 a read does not end in time beside a machine that stays slow.
+Of 2,500 further seeds of `simulate` on 6cbb40b6, two fail, and [both have since been traced](what-membership-keeps.md#one-cost-of-the-slack). In seed 3421 a job that has been taken over stays in `planning`. In seed 3445 a read does not end in time beside a machine that stays slow.
+
+## Why is each byte read twice on 497 machines? The question, before the run
+
+On 200 machines a job reads each byte 1.15 to 1.33 times, and on 497 it read it twice. No simulated fleet shows that, so it takes the width. Are splits the cause, when do they come, and what had the split workers done wrong?
+
+A second question followed from its answer: a fifth of the packets are sent twice at this width, and hardly any on 200 machines. Does a narrower window, or pacing each connection, avoid that?
+
+## 497 machines: the answers
+
+This is the first bed, on three new sets of machines. The limit is 64 s at the caps, and 77 s at the rate of bare TCP. Each job was checked by its commit.
+
+| | 1cf1e45f, two jobs | with [rounds of splits](rounds-of-splits.md) (fc6a33b1), two jobs |
+|---|---|---|
+| **submit to commit** | **113 and 130 s** | **110 and 122 s** |
+| receiving has ended on half; 90%; all | 89; 95; 110 s and 97; 108; 120 s | 83; 89; 104 s and 85; 91; 104 s |
+| reading has ended on half | 102 and 123 s | 93 and 100 s |
+| up to the 90%: a link at its rate; on disk; waiting | 71%; 17%; 5% and 59%; 26%; 9% | 79%; 11%; 4% and 75%; 17%; 5% |
+| splits | 247 and 297 | 56 and 164 |
+| bytes sent; read; written for each | 1.36; 1.98; 1.33 and 1.37; 2.65; 1.36 | 1.36; 1.70; 1.25 and 1.36; 2.03; 1.34 |
+
+**Splits cause the second read.** They moved only a tenth of the cells, but a tenth of the records of 300 bytes lie on every page. So each round of splits costs all machines a scan of the
+waves so far. After the first pass every disk read at its cap for 22 to 38 s, with idle links. The split workers had done little wrong: hosts take up to a third of a core for tens of seconds,
+and about 100 times in a job a worker was silent for over 2.5 s and came back. Rounds halve that tail. What remains is 12 to 20 s at the end, in which a few slow workers and heirs finish alone.
+
+**Packets that are sent twice cost no time here.** Machines sent 1.37 bytes for each, and received 1.10. I took that for a queue that overflows at each receiver's cap, and expected 15% from a
+narrower window. These are single jobs of half the size, one after another on the same machines, with a limit of 32 s:
+
+| variant | sent for each byte | receiving has ended on half; all | submit to commit |
+|---|---|---|---|
+| as it is, with about 25 pieces asked for | 1.39 | 41; 50 s | 63 s |
+| 14 pieces | 1.09 | 53; 61 s | 63 s |
+| 8 pieces | 1.07 | 66; 72 s | 78 s |
+| each connection paced at 3 MB/s | 1.36 | 42; 58 s | 57 s |
+| the kernel's own 200 ms before it repeats a packet | 1.36 | 41; 55 s | 67 s |
+
+So the window does cause the losses, but a narrower one leaves the link idle: a pull takes about 100 ms through these tunnels. I kept the window. With it the median machine receives 16 MB/s, as bare TCP does.
+The column that varies by chance is the last: a few machines end 10 to 20 s after the rest in every variant.
+
+## 200 machines, in turn with 0.5.0 again
+
+This is the deep bed with c79496ce, on new machines. Both programs gave the same manifests.
+
+| seconds | first | second | third |
+|---|---|---|---|
+| new | 64.9 | 67.2 | 66.0 |
+| 0.5.0 | 76.1 | 72.0 | 87.2 |
+
+A fourth job took 64.5 s, had all its copies after 129 s, and was read back whole in 70 s. Nine tenths of the machines had received everything after 60 s, and the last after 63 to 65 s.
+Each byte was sent 1.06 times, read 1.07 to 1.32 times and written 1.10 to 1.15 times. **So 65 s is missed by up to 2.2 s.** These machines were steadier than those on which 0.5.0 took over 110 s.
+
+## The unsteady fleets, on quiet cores
+
+These are times the ideal for dd12d817, from `bench.epoch.unsteady --quick`. Each is one run, and three ran at once on cores of their own. All committed epochs were read back.
+
+| fleet | ratio | target | at 1f3e4c5a | read; written |
+|---|---|---|---|---|
+| both, five seeds | 1.18 to 1.21 | 1.25 | 1.32, 1.38 | 1.5; 1.16 |
+| mixed, stored; cached | 1.51; 1.64 | 1.25 | 1.47; 1.60 | 2.3; 1.29 |
+| borrowed | 1.67 | 1.30 | 1.56 | 2.3; 1.37 |
+| spot | 1.35 | 1.35 | 1.43 | 2.0; 1.98 |
+| one of 60 lost, beside steady | 1.22, 1.19 | 1.15 | 1.20 | 1.4; 1.14 |
+| doubling, beside steady | 0.87 | 0.75 | 1.13 | 1.8; 1.61 |
+| replaced:3 | 2.73 | 1.5 | no commit | 18.5; 4.14 |
+| noticed:5 | no commit in 160 s | 1.5 | no commit | |
+| 96 workers on busy cores | 1.45 | 1.25 | 1.36 | 1.06; 1.07 |
+| steady: usual; very uneven records | 1.03 to 1.07; 1.12 to 1.14 | 1.10 | 1.06 to 1.09; 1.07 | up to 1.6; 1.32 |
+
+Mixed, borrowed, busy and uneven got worse, for causes that were not traced then. [Where their time goes](slow-senders.md) has since been measured. Healing one machine beside 3,000 datasets and 3,000 epochs took 6 to 8 s if it came back wiped, and 21 s if it stayed away, of which 15 are the grace.
+The wide test is level with 0.5.0: a first job took 9.0 to 9.6 s against 8.4 to 21.9, and a later one 4.8 to 5.3 s against 4.6 to 5.2.
+
+## A tenth of 497 machines vanishes. The question, before the run
+
+No epoch of this width has been read back, and no machine has been lost at it. Does a job commit when one of ten racks, 50 machines, falls silent for good in its middle?
+What does that cost beside a job without a fault on the same machines, and can the rest give the whole epoch? One machine cannot show 247,000 real flows, of which 47,000 break at once.
+
+## A tenth of 497 machines vanishes: the answer
+
+This is the first bed on new machines, with daaf2d46. One job ran without a fault. In the next, a rack of 50 machines froze for good after 45 s.
+
+| | no fault | a tenth lost |
+|---|---|---|
+| **submit to commit** | **114 s** | **224 s** |
+| bytes sent; read; written for each | 1.34; 1.99; 1.29 | 1.78; 2.36; 1.76 |
+| cells that went to heirs | 4.5% | 14.2% |
+| read back whole, with every shard checked | not read | 205 s, while healing went on |
+
+**The job commits and the epoch is whole, but the loss doubles its time.** All 50 were missed within the same ten seconds. The healer then copied the dataset's 12,000 blobs that had lost a copy,
+which ended 114 s after the loss, and the commit came 65 s after that. A tenth of three copies is 0.3 of the data, and the heirs need another 0.1, which together explain the 0.44 more bytes that were sent and the 0.47 that were written.
+At the rate of the job without a fault, on nine tenths of the links, 1.78 bytes take 168 s. I did not trace the other 56 s. One more machine lost its links during this run, through no doing of ours.
+
+## Three releases in turn. The question, before the run
+
+The manual's figures for 60 machines are of the old exchange. What do the same jobs take now, with a lost rack and beside 29 small jobs, and what do 0.5.0 and 0.1.0 take on the same machines?
+One machine has no separate disks and page caches to show that.
+
+## Three releases on 60 machines: the answer
+
+This is the deep bed, with a limit of 53 s, and the program from just before [smaller pulls](slow-senders.md). The hosts were unsteady: they took a median of 11 to 25 s from a machine's two cores in one of its jobs, and up to 98 s.
+
+| seconds, in the order of the runs | | | |
+|---|---|---|---|
+| 0.6.0 | 60.9 | 73.5 | 66.9 |
+| 0.5.0 | 63.7 | | |
+| 0.1.0 | 178.7 | 194.7 | 203.7 |
+
+The disks could not hold three datasets and a job of 0.1.0, which waited for room and was cancelled. So 0.5.0's dataset was deleted after its first run, and **it did not run beside the two slower jobs of 0.6.0.**
+Those had 16 and 9 splits, of workers at a third to five sixths of the median speed, and read each byte 1.97 and 1.30 times. 0.1.0 sends each byte 2.27 times and reads it 4.3 to 4.9 times. The loads took 53, 52 and 67 s.
+
+| 0.6.0, one run each | seconds | sent; read; written |
+|---|---|---|
+| a rack of 6 freezes after 25 s; read back whole in 190 s, beside the healing | 92.0 | 1.38; 1.85; 1.57 |
+| beside 29 small jobs, with a limit of 68 s; the slowest of those took 4.9 s | 90.0 | 1.36; 1.44; 1.68 |
+
+On other, steadier machines 0.5.0 had taken 100.5 s and 78 s for these. The second is worse now, and I cannot say how much of that the hosts caused.
+
+## Do smaller pulls cost time on 200 machines? The question, before the run
+
+Slow sources are now asked for less at once, which took a tenth more CPU on one machine. A packet costs far more on these machines. Does the deep bed get slower by it, and how does the release compare with 0.5.0 there?
+
+## 200 machines, with and without smaller pulls: the answer
+
+This is the deep bed on new machines, with a limit of 54 s. The three programs ran in turn, and gave the same manifests. No epoch was read back.
+The hosts were unsteady: in a job of 0.6.0 they took a median of 9 to 11 s from a machine's two cores, and 78 to 95 s from the unluckiest.
+
+| | seconds | read for each byte | CPU-seconds a GB |
+|---|---|---|---|
+| **0.6.0** | **74.1, 71.1, 75.5** | 1.64 to 1.74 | 27.1 to 28.0 |
+| without smaller pulls, and today's other changes to the driver | 73.2, 71.1, 70.1 | 1.35 to 1.57 | 25.7 to 26.4 |
+| 0.5.0 | 154.6, 109.4, 133.1 | 1.70 to 2.42 | 38.6 to 49.7 |
+
+**0.6.0 takes 1.32 to 1.41 times the limit, and 0.5.0 takes 2.0 to 2.9 times. The target of 65 s is missed by 6 to 11 s.** Nearly the same program took 65 to 67 s on steadier machines, where 0.5.0 took 72 to 87.
+The unluckiest machine loses over half of its processor time to its host here, so its work is split, and the heirs' reading raises the bytes read from 1.06 to 1.7.
+
+Smaller pulls cost 6% more CPU in all three pairs, and perhaps 3% of the time. They gain 17% on unequal links, so they stay. On equal links with stalls they mark sources as slow that were only unlucky, I suppose; I did not count that.

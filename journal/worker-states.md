@@ -1,5 +1,7 @@
 # One verdict on a worker, and one list of workers
 
+**Partly superseded** by [splits](splits.md). A job no longer has grades of lateness.
+
 ## The problem
 
 A worker could be overdue, suspect, doubted, unreachable, mute, stuck, absent or late in three grades. Each was a flag or a set with its

@@ -36,7 +36,8 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/eshuf.bash
 install(FILES eshuf.service DESTINATION lib/systemd/system)
 
 set(doc share/doc/eshuf)
-install(FILES ../README.md ../CHANGELOG.md eshuf.sbatch alerts.yml dashboard.json DESTINATION ${doc})
+install(FILES ../README.md ../CHANGELOG.md ../ADVISORIES.md eshuf.sbatch alerts.yml dashboard.json
+        DESTINATION ${doc})
 install(DIRECTORY helm DESTINATION ${doc}/packaging)
 install(DIRECTORY ../docs ../examples ../journal DESTINATION ${doc} PATTERN __pycache__ EXCLUDE)
 install(FILES ../LICENSE DESTINATION ${doc} RENAME copyright)

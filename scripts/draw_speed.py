@@ -1,4 +1,4 @@
-"""Draws docs/images/speed.png from the first table in docs/performance.md. Needs scripts/tools."""
+"""Draws docs/images/speed.png from the peers in docs/performance.md. Needs scripts/tools."""
 
 import re
 from pathlib import Path

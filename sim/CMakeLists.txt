@@ -1,3 +1,5 @@
+set_directory_properties(PROPERTIES LABELS sim)
+
 add_library(eshuf_fakes STATIC EXCLUDE_FROM_ALL
   cluster.cc fake_disk.cc fake_etcd.cc fake_network.cc fleets.cc process.cc world.cc)
 target_include_directories(eshuf_fakes PUBLIC ${PROJECT_SOURCE_DIR})
@@ -64,9 +66,6 @@ else()
   add_test(NAME full_job_unsteady COMMAND full_job --workers 24 --loaded --fleet both)
   add_test(NAME unsteady
     COMMAND unsteady borrowed disks cores spot noticed:3 doubling --workers 8 --seconds 4 --limit 20)
-  # Expected to fail, so it passes while the job does not end. See journal/progress-only-grows.md.
-  add_test(NAME OpenBug.AJobOnACacheEndsWhileMachinesKeepVanishing
+  add_test(NAME AJobOnACacheEndsWhileMachinesKeepVanishing
     COMMAND unsteady replaced:2 --workers 8 --seconds 4 --limit 15)
-  set_tests_properties(OpenBug.AJobOnACacheEndsWhileMachinesKeepVanishing
-    PROPERTIES PASS_REGULAR_EXPRESSION "none: the job is running")
 endif()

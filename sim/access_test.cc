@@ -8,6 +8,8 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/catalog/records.h"
 #include "cluster/coordinator/catalog/teams.h"
 #include "cluster/coordinator/catalog/tokens.h"
 #include "cluster/protocol/forced_start.pb.h"
@@ -104,6 +106,72 @@ TEST(Access, NothingThatRacesWithATeamsRemovalPassesToItsHeir) {
   }
 }
 
+// The job has read its rights by then, and cannot end while its workers are paused.
+Task<> WithdrawJustBeforeACommit(bool of_token, Cluster& cluster, ApiClient& admin) {
+  co_await AddDataset(admin, "data", 10'000, 1);
+  const std::string token = co_await AddTeam(admin, "t");
+  co_await Share(admin, "t");
+  ApiClient team(cluster.client, OneCoordinator(cluster, 0, token));
+  for (Server* worker : cluster.Workers()) ++worker->process.pauses;
+  const json request{{"datasets", {"admin/data"}}, {"seed", "1"}};
+  const std::string job = (co_await team.Post("/v1/jobs", request)).at("job");
+  co_await cluster.client.Sleep(100ms);
+  // Straight in the store, so that nothing but the commit itself notices in time.
+  MetaStore& meta = cluster.etcd.store;
+  if (of_token) {
+    Teams teams(meta);
+    co_await teams.MarkRevoked(std::vector(1, HashOfToken(token)));
+  } else {
+    const std::string key = (co_await meta.List(keys::Of(keys::kDatasets), 0)).entries.at(0).key;
+    auto dataset = (co_await ReadRecord<pb::DatasetRecord>(meta, key)).value();
+    dataset.record.clear_shared_with();
+    MetaTransaction unshare{.puts = {{key, Encode(dataset.record)}}};
+    co_await meta.Commit(std::move(unshare));
+  }
+  for (Server* worker : cluster.Workers()) --worker->process.pauses;
+  co_await cluster.client.Sleep(5s);
+  EXPECT_EQ((co_await admin.Get("/v1/jobs/" + job)).at("state"), "failed");
+}
+
+TEST(Access, ARightThatEndsWhileAJobRunsStopsItsCommit) {
+  for (const bool of_token : {false, true}) {
+    const Script script = std::bind_front(WithdrawJustBeforeACommit, of_token);
+    EXPECT_EQ(Play(1, {.coordinators = 1}, script).violation, "");
+  }
+}
+
+constexpr Duration kLinkDelay = 10ms;
+
+Task<double> SecondsOfJob(ApiClient& api, std::string seed) {
+  const json body{{"datasets", {"admin/data"}}, {"seed", std::move(seed)}, {"spare", false}};
+  const HttpRequest request{
+      .method = "POST", .path = "/v1/jobs", .query = {{"wait", "10"}}, .body = body.dump()};
+  co_await api.host().Sleep(5s);
+  co_await api.Get("/v1/jobs");  // The token is then known for a while.
+  const Instant began = api.host().Now();
+  EXPECT_EQ((co_await api.SendForJson(request)).at("state"), "committed");
+  co_return Seconds(api.host().Now() - began);
+}
+
+Task<> CompareATeamsJobWithTheAdministrators(Cluster& cluster, ApiClient& admin) {
+  co_await AddDataset(admin, "data", 10'000, 1);
+  ApiClient team(cluster.client, OneCoordinator(cluster, 0, co_await AddTeam(admin, "t")));
+  co_await Share(admin, "t");
+  double more = 0;
+  for (const std::string seed : {"to open connections", "1", "2", "3", "4"}) {
+    const double own = co_await SecondsOfJob(admin, seed);
+    const double lent = co_await SecondsOfJob(team, seed);
+    if (seed.size() == 1) more += (lent - own) / 4;
+  }
+  // A message takes one and a half times the least delay, on average.
+  EXPECT_LT(more / Seconds(3 * kLinkDelay), 3);
+}
+
+TEST(Access, CheckingAJobsRightsTakesFewRoundTrips) {
+  const ClusterPlan plan{.coordinators = 1, .links = {.delay = kLinkDelay}};
+  EXPECT_EQ(Play(1, plan, CompareATeamsJobWithTheAdministrators).violation, "");
+}
+
 Task<> WithdrawMany(Cluster& cluster, int count) {
   std::vector<std::string> hashes(count);
   for (std::string& hash : hashes) hash = HashOfToken(std::to_string(count--));
@@ -161,6 +229,39 @@ TEST(Access, WhatWasWithdrawnOrRemovedStaysSoAfterARestoreOnOtherMachines) {
   for (uint64_t seed = 1; seed <= 4; ++seed) {
     const auto story = std::bind_front(WithdrawAndLoseTheMetadata, seed % 2 == 0);
     EXPECT_EQ(Play(seed, {.machines = 5}, story).violation, "");
+  }
+}
+
+// The backup has the token as valid, and the workers remember that it was revoked.
+Task<> RevokeATokenWithARole(std::string role, Cluster& cluster, ApiClient& admin) {
+  const json team{{"name", "t"}, {"role", role}};
+  const std::string revoked = co_await TokenFrom(admin, "/v1/teams", team);
+  const std::string kept = co_await TokenFrom(admin, "/v1/teams/t/tokens", json::object());
+  ApiClient former(cluster.client, OneCoordinator(cluster, 0, revoked));
+  ApiClient present(cluster.client, OneCoordinator(cluster, 0, kept));
+  co_await former.Get("/v1/healing");
+  json step = co_await admin.Get("/v1/backup");
+  co_await admin.Delete("/v1/teams/t/tokens/" + TokenId(HashOfToken(revoked)));
+  EXPECT_TRUE((co_await Try(former.Get("/v1/healing"))).Is(ErrorKind::kDenied));
+
+  cluster.etcd.process.Kill();
+  MemoryMetaStore empty(cluster.etcd.process);
+  std::swap(cluster.etcd.store, empty);
+  co_await cluster.client.Sleep(10s);
+  step.erase("eshuf_backup");
+  step["last"] = true;
+  const HttpRequest restore{.method = "POST", .path = "/v1/restore", .body = step.dump()};
+  co_await admin.Send(restore, 30s);
+  EXPECT_TRUE((co_await Try(present.Get("/v1/healing"))).Is(ErrorKind::kDenied));
+  const json keep{{"keep_access", true}};
+  co_await admin.Post("/v1/teams/t/confirm", keep);
+  EXPECT_TRUE((co_await Try(former.Get("/v1/healing"))).Is(ErrorKind::kDenied));
+  EXPECT_TRUE((co_await Try(present.Get("/v1/healing"))).ok());
+}
+
+TEST(Access, ARestoreBringsBackNoRevokedTokenOfAMonitorOrAnAdministrator) {
+  for (const char* role : {"monitor", "admin"}) {
+    EXPECT_EQ(Play(1, {.machines = 3}, std::bind_front(RevokeATokenWithARole, role)).violation, "");
   }
 }
 
@@ -413,6 +514,33 @@ Task<> LoseCoordinatorsAfterTheGreeting(Cluster& cluster, ApiClient& admin) {
 TEST(Access, AClientThatWasOnlyGreetedOutlastsAnOutage) {
   EXPECT_EQ(Play(1, {.machines = 3, .coordinators = 2}, LoseCoordinatorsAfterTheGreeting).violation,
             "");
+}
+
+Task<> KeepAsking(ApiClient& api) {
+  const HttpRequest request{.method = "GET", .path = "/healthz"};
+  while (true) (void)co_await Try(api.Send(request));
+}
+
+Task<> LoseQuorumFor(Cluster& cluster, Duration length) {
+  ++cluster.etcd.quorum_losses;
+  co_await cluster.client.Sleep(length);
+  --cluster.etcd.quorum_losses;
+}
+
+// The sound coordinator refuses a patient request, and answers another task just afterwards.
+Task<> AskBesideAPausedCoordinator(Cluster& cluster, ApiClient& api) {
+  ++cluster.coordinators.back().process.pauses;
+  TaskGroup others(cluster.client);
+  others.Spawn(KeepAsking(api));
+  others.Spawn(LoseQuorumFor(cluster, 10s));
+  const Instant began = cluster.client.Now();
+  const HttpRequest request{.method = "GET", .path = "/v1/datasets"};
+  co_await api.Send(request, 100s);
+  EXPECT_LT(Seconds(cluster.client.Now() - began), 20);
+}
+
+TEST(Access, AnAnswerOfOneCoordinatorDoesNotVouchForAnother) {
+  EXPECT_EQ(Play(1, {.machines = 3}, AskBesideAPausedCoordinator).violation, "");
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // Workers that go on sending heartbeats with a dead or hung disk, or under another's name.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -435,6 +436,33 @@ TEST(AilingWorkers, AVerySlowDiskDoesNotReopenItsDrain) {
   for (const Duration call : {2s, 5s}) {
     PlaySeeds({.machines = 5}, std::bind_front(SlowDownADrainedDisk, call));
   }
+}
+
+Task<> ShuffleOnceWritesAreDropped(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 400'000, 24);
+  WorkerOn(cluster, 0).disk.drops_writes = true;
+  co_await cluster.client.Sleep(20s);
+  EXPECT_THAT(co_await Problems(api), HasSubstr("m0w0 (it does not keep what is written to it)"));
+  co_await TimeJob(api, "data", "1");
+}
+
+TEST(AilingWorkers, ADiskThatDropsWritesFailsItsTest) {
+  for (const uint32_t disks : {1, 3}) {
+    PlaySeeds({.disks_per_worker = disks}, ShuffleOnceWritesAreDropped);
+  }
+}
+
+Task<> ShuffleAsWritesAreDropped(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 400'000, 24);
+  WorkerOn(cluster, 0).disk.drops_writes = true;
+  const Result<double> job = co_await Try(TimeJob(api, "data", "1"));
+  const std::string failure = job.ok() ? "" : job.error().what();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure, ""), "so it was not committed");
+}
+
+// Expected to fail, see journal/bugs/jobs/disk-drops-writes.md.
+TEST(OpenBug, AJobOutlivesADiskThatBeginsToDropWrites) {
+  EXPECT_EQ(Play(1, {}, ShuffleAsWritesAreDropped).violation, "");
 }
 
 }  // namespace

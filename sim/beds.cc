@@ -163,9 +163,14 @@ Task<> AddDataset(ApiClient& api, std::string name, uint64_t bytes, uint64_t blo
 }
 
 Task<double> TimeJob(ApiClient& api, std::string dataset, std::string seed, bool spare) {
+  return TimeMixture(api, {std::move(dataset)}, std::move(seed), spare);
+}
+
+Task<double> TimeMixture(ApiClient& api, std::vector<std::string> datasets, std::string seed,
+                         bool spare) {
   const Instant began = api.host().Now();
   const nlohmann::json request{
-      {"datasets", {std::move(dataset)}}, {"seed", std::move(seed)}, {"spare", spare}};
+      {"datasets", std::move(datasets)}, {"seed", std::move(seed)}, {"spare", spare}};
   nlohmann::json job = co_await api.Post("/v1/jobs", request);
   const HttpRequest wait{.method = "GET",
                          .path = "/v1/jobs/" + job.at("job").get<std::string>(),

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "cluster/client/api_client.h"
 #include "sim/reference.h"
@@ -34,5 +35,7 @@ Task<> AddDataset(ApiClient& api, std::string name, uint64_t bytes, uint64_t blo
 
 // Returns the seconds from the submission until the commit is reported. Throws if it fails.
 Task<double> TimeJob(ApiClient& api, std::string dataset, std::string seed, bool spare = true);
+Task<double> TimeMixture(ApiClient& api, std::vector<std::string> datasets, std::string seed,
+                         bool spare = true);
 
 }  // namespace eshuf::sim

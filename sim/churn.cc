@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <functional>
 #include <map>
+#include <nlohmann/json.hpp>
 #include <ranges>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -57,7 +59,7 @@ class SpotFleet {
     if (churn_->beside_jobs) jobs.Spawn(ShuffleForEver());
     TaskGroup changes(host);
     changes.Spawn(Every(churn_->notice_gap, [this] { leaving_.Spawn(Leave(Replace())); }));
-    changes.Spawn(Every(churn_->loss_gap, [this] { Destroy(Replace()); }));
+    changes.Spawn(Every(churn_->loss_gap, [this] { LoseMachine(); }));
     changes.Spawn(Every(churn_->join_gap, [this] { Join(); }));
     if (churn_->verbose) changes.Spawn(Every(1s, [this] { LogCopies(); }));
     co_await host.Sleep(churn_->length);
@@ -77,7 +79,29 @@ class SpotFleet {
   }
 
   Task<> ShuffleForEver() {
-    for (uint64_t seed = 0;; ++seed) (void)co_await Try(TimeJob(*api_, "0", std::to_string(seed)));
+    for (uint64_t seed = 0;; ++seed) {
+      if ((co_await Try(TimeJob(*api_, "0", std::to_string(seed)))).ok()) ++outcome_->epochs;
+      if (!churn_->keeps_epochs) (void)co_await Try(RemoveEpochs());
+    }
+  }
+
+  Task<> RemoveEpochs() {
+    const nlohmann::json listed = co_await api_->Get("/v1/jobs");
+    for (const nlohmann::json& job : listed.at("jobs")) {
+      HttpRequest remove{.method = "DELETE",
+                         .path = "/v1/jobs/" + job.at("job").get<std::string>()};
+      co_await api_->SendForJson(std::move(remove));
+    }
+  }
+
+  void LoseMachine() {
+    std::set<size_t> sole_holders;
+    for (const auto& [path, machines] : PlacesOf(*cluster_, kBlocks)) {
+      if (machines.size() == 1) sole_holders.insert(*machines.begin());
+    }
+    outcome_->risk +=
+        static_cast<double>(sole_holders.size()) / static_cast<double>(staying_.size());
+    Destroy(Replace());
   }
 
   void LogCopies() {

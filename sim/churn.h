@@ -23,6 +23,7 @@ struct Churn {
   uint64_t datasets = 1;
   double capacity = 2;
   bool beside_jobs = false;  // One epoch after another is shuffled.
+  bool keeps_epochs = true;  // Their copies are not counted in what the links need.
   uint64_t seed = 1;
   bool verbose = false;
 };
@@ -30,6 +31,9 @@ struct Churn {
 struct ChurnOutcome {
   std::string violation;
   size_t blocks_lost = 0;
+  // How many of the losses would take a block, on average over the machines that they could strike.
+  double risk = 0;
+  size_t epochs = 0;  // That were committed.
   size_t drained = 0;
   size_t undrained = 0;  // Their notice ran out.
   Duration longest_drain{};

@@ -26,9 +26,10 @@ constexpr std::array<std::pair<Duration, Duration>, 10> kGaps{{{1s, 0s},
 // Returns whether nothing was lost.
 bool PlayAndPrint(const Churn& churn) {
   const ChurnOutcome outcome = PlayChurn(churn);
-  fmt::print("{:6} {:6} {:6} {:8} {:6} {:7} {:9} {:9.1f} {:9} {}\n", churn.notice_gap / 1s,
-             churn.loss_gap / 1s, churn.join_gap / 1s, churn.datasets, outcome.blocks_lost,
-             outcome.drained, outcome.undrained, Seconds(outcome.longest_drain), outcome.forgotten,
+  fmt::print("{:6} {:6} {:6} {:8} {:6} {:7} {:9} {:9.1f} {:9} {:5.2f} {:6} {}\n",
+             churn.notice_gap / 1s, churn.loss_gap / 1s, churn.join_gap / 1s, churn.datasets,
+             outcome.blocks_lost, outcome.drained, outcome.undrained,
+             Seconds(outcome.longest_drain), outcome.forgotten, outcome.risk, outcome.epochs,
              outcome.violation);
   (void)std::fflush(stdout);
   return outcome.blocks_lost == 0 && outcome.violation.empty();
@@ -42,10 +43,13 @@ int Main(int argc, char** argv) {
   app.option_defaults()->always_capture_default();
   app.add_option("--capacity", churn.capacity, "Of the links, in multiples of what copies need");
   app.add_option("--machines", churn.machines);
+  app.add_option("--bytes", churn.bytes, "Of all datasets together");
+  app.add_option_function<int>("--seconds", [&](int seconds) { churn.length = seconds * 1s; });
   app.add_option("--blocks", churn.blocks, "Of all datasets together");
   app.add_option("--datasets", counts_of_datasets);
   app.add_option("--seed", churn.seed);
   app.add_flag("--jobs", churn.beside_jobs, "Shuffle one epoch after another meanwhile");
+  app.add_flag("!--remove-epochs", churn.keeps_epochs, "Remove each one after its commit");
   app.add_option("--only", only, "The seconds between notices, losses and joins; prints the log")
       ->expected(3);
   CLI11_PARSE(app, argc, argv);
@@ -59,7 +63,8 @@ int Main(int argc, char** argv) {
     return PlayAndPrint(churn) ? 0 : 1;
   }
   fmt::print("seconds between each\n");
-  fmt::print("notice   loss   join datasets   lost drained undrained longest s forgotten\n");
+  fmt::print(
+      "notice   loss   join datasets   lost drained undrained longest s forgotten  risk epochs\n");
   bool is_whole = true;
   for (const uint64_t datasets : counts_of_datasets) {
     churn.datasets = datasets;

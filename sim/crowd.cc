@@ -78,8 +78,12 @@ class Crowd {
     const bool ended = (co_await Try(Within(host, kGiveUpAfter, "the mix", SubmitAll()))).ok();
     const double seconds = Seconds(world_->now() - began);
     const double ideal = alone_seconds * static_cast<double>(bytes_) / bed_.job_bytes;
-    fmt::print("{} jobs in {:.1f} s, {:.2f} times the ideal; the slowest small one {:.2f} s\n",
-               jobs_, seconds, seconds / ideal, small_seconds_max_);
+    fmt::print("{} jobs in {:.1f} s, {:.2f} times the ideal\n", jobs_, seconds, seconds / ideal);
+    std::ranges::sort(small_seconds_);
+    if (!small_seconds_.empty()) {
+      fmt::print("small jobs: {:.2f} s in the median, and {:.2f} s at most\n",
+                 small_seconds_[small_seconds_.size() / 2], small_seconds_.back());
+    }
     const Tallies after = co_await ReadTallies(2 * kHeartbeatInterval);
     Judge("tasks", before.tasks, after.tasks);
     Judge("pulls", before.pulls, after.pulls);
@@ -114,7 +118,7 @@ class Crowd {
     co_await cluster_.client.Sleep(world_->dice().UpTo(small ? kSpread : 50ms));
     const double seconds = co_await TimeJob(teams_[rank - 1], fmt::format("admin/data-{}", rank),
                                             std::to_string(seed));
-    if (small) small_seconds_max_ = std::max(small_seconds_max_, seconds);
+    if (small) small_seconds_.push_back(seconds);
     bytes_ += bed_.job_bytes / rank / rank;
     ++jobs_;
   }
@@ -163,7 +167,7 @@ class Crowd {
   std::deque<ApiClient> teams_;
   uint64_t jobs_ = 0;  // Committed. So is the next.
   uint64_t bytes_ = 0;
-  double small_seconds_max_ = 0;
+  std::vector<double> small_seconds_;
 };
 
 int Main(int argc, char** argv) {

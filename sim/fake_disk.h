@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "runtime/io/disk.h"
+#include "runtime/io/disk_watch.h"
 #include "sim/hardware.h"
 #include "sim/world.h"
 
@@ -82,11 +83,23 @@ class FakeDisk final : public Disk {
   int read_failures = 0;          // No file can be read unless this is 0.
   std::string unreadable_folder;  // It cannot be listed or removed.
   int write_bans = 0;             // Nothing can be changed unless this is 0.
+  bool drops_writes = false;      // Writes succeed, but leave zeros.
   int hangs = 0;                  // No call returns unless this is 0.
   int sync_hangs = 0;             // Nor does a sync unless this is.
   int64_t microseconds_per_call = 0;
   Duration sync_time{};          // On top of that.
   Hardware* hardware = nullptr;  // Without it, bytes take no time.
+
+  // For a further disk of a worker. It shares the first one's crashes and its faults of reading,
+  // writing, filling and hanging, as those of one controller do. Its bytes go to its own drive.
+  const FakeDisk* first = this;
+  std::optional<Hardware> drive;
+
+  // Every call fails, as a watched disk's do. If it hangs, the first failure comes late.
+  enum class Death : uint8_t { kNone, kErrors, kHangs };
+  Death death = Death::kNone;
+
+  [[nodiscard]] DiskEffort Effort() const;
 
   // The run fails if a task of this queue makes a call itself, later than at `started`.
   const RunQueue* loop = nullptr;
@@ -104,6 +117,7 @@ class FakeDisk final : public Disk {
   enum class Use : uint8_t { kOther, kRead, kWrite, kWriteScratch };
 
   void Call(std::string_view name, Use use = Use::kOther, uint64_t bytes = 0);
+  void RequireLife();
   DiskSpace SpaceNow();
   void Unlink(const std::string& path);
   void Changing() const;
@@ -111,6 +125,7 @@ class FakeDisk final : public Disk {
 
   World* world_;
   Inode root_;
+  std::optional<Instant> overdue_at_;  // Of the first call that hung.
   std::vector<std::weak_ptr<Inode>> scratch_;
 };
 

@@ -1,5 +1,7 @@
 // Drives the bookkeeping of jobs of full size through a real coordinator, with stand-ins for the
 // workers, and prints what each step costs the coordinator. See docs/internals/simulator.md.
+#include <malloc.h>
+
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <deque>
@@ -295,6 +297,8 @@ int Main(int argc, char** argv) {
 
   if (size.parts == 0) size.parts = size.workers;
 
+  // With fast bins, the coordinator's next large allocation would merge all that stand-ins free.
+  mallopt(M_MXFAST, 0);
   World world(1, verbose);
   FullJob job(world, size);
   return world.RunAsProgram();

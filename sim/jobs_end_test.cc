@@ -43,8 +43,8 @@ Task<std::string> Submit(ApiClient& api, std::string seed, size_t times = 1) {
 }
 
 // Returns the job's state once it has ended, with its error, or else after that long.
-Task<std::string> EndOf(ApiClient& api, std::string job, Duration patience = 300s) {
-  for (const Instant last = api.host().Now() + patience;; co_await api.host().Sleep(500ms)) {
+Task<std::string> EndOf(ApiClient& api, std::string job, Duration timeout = 300s) {
+  for (const Instant last = api.host().Now() + timeout;; co_await api.host().Sleep(500ms)) {
     const json status = co_await api.Get("/v1/jobs/" + job);
     const std::string state = status.at("state");
     if (state == "failed") co_return "failed: " + status.at("error").get<std::string>();
@@ -374,7 +374,7 @@ Task<> ShuffleWithOneRoomyDisk(Cluster& cluster, ApiClient& api, size_t roomy) {
 }
 
 // Only four workers of the host get tasks at a time, and whichever those are may be full.
-TEST(JobsEnd, AFullWorkerLeavesItsSeatToANeighbour) {
+TEST(JobsEnd, AFullWorkerLeavesItsPlaceToANeighbour) {
   for (size_t roomy = 0; roomy < 6; ++roomy) {
     const auto fill_the_others = [roomy](Cluster& cluster, ApiClient& api) {
       return ShuffleWithOneRoomyDisk(cluster, api, roomy);

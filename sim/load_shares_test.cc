@@ -1,6 +1,7 @@
 // A cache lies on the machines in proportion to their speeds.
 #include <gtest/gtest.h>
 
+#include <ranges>
 #include <utility>
 #include <vector>
 
@@ -52,6 +53,22 @@ Task<> LoadOnUnequalLinks(Cluster& cluster, ApiClient& api) {
 
 TEST(LoadShares, FollowTheLinks) {
   EXPECT_EQ(Play(1, PlanOf(6), LoadOnUnequalLinks).violation, "");
+}
+
+Task<> LoadBesideASmallDisk(Cluster& cluster, ApiClient& api) {
+  for (Machine& machine : cluster.machines | std::views::take(6) | std::views::drop(1)) {
+    Hardware& hardware = machine.hardware.value();
+    hardware.link_in.slowness = hardware.link_out.slowness = 3;
+  }
+  co_await AddCache(api, 220'000'000);
+  EXPECT_NEAR(Shares(cluster).front(), 1.0 / 6, 0.03);
+}
+
+// By its link, the first machine would get 82 MB.
+TEST(LoadShares, AQuickLinkDoesNotFillASmallDisk) {
+  ClusterPlan plan = PlanOf(6);
+  plan.disk_bytes = {90'000'000};
+  EXPECT_EQ(Play(1, plan, LoadBesideASmallDisk).violation, "");
 }
 
 Task<> LoadBesideASlowDisk(Cluster& cluster, ApiClient& api) {

@@ -302,7 +302,7 @@ Task<> EndALoadInItsLastStep(Cluster& cluster, ApiClient& api) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listed, "[]"), "uploading");
 }
 
-// Expected to fail, see journal/bugs/load-keeps-its-name.md.
+// Expected to fail, see journal/bugs/loads/load-keeps-its-name.md.
 TEST(OpenBug, ALoadThatEndsInItsLastStepFreesItsName) {
   Outcome outcome = Play(1, {.coordinators = 1}, EndALoadInItsLastStep);
   EXPECT_EQ(outcome.violation, "");
@@ -398,7 +398,7 @@ Task<> HangAllDisks(Cluster& cluster) {
   for (Server* worker : cluster.Workers()) --worker->disk.hangs;
 }
 
-// Each join then waits two seconds for the paused coordinator's shelf.
+// Each join then waits two seconds for the paused coordinator's mirror.
 Task<> JoinThroughHungDisks(Cluster& cluster, ApiClient& api) {
   ++cluster.coordinators.back().process.pauses;
   EXPECT_LT(co_await JoinThrough(cluster, api, HangAllDisks(cluster)), 7);

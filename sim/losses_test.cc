@@ -394,7 +394,7 @@ Task<> CommitWithTooFewMachines(Cluster& cluster, ApiClient& api) {
   const json waiting = co_await Submit(api, request);
   EXPECT_EQ(waiting.at("state"), "running");
   EXPECT_THAT(waiting.value("waiting_for", ""), HasSubstr("m0w0 (silent)"));
-  ++cluster.etcd.quorum_losses;  // The wait has not used up its patience with that.
+  ++cluster.etcd.quorum_losses;  // The wait has not used up its timeout with that.
   co_await cluster.client.Sleep(6s);
   --cluster.etcd.quorum_losses;
   co_await cluster.client.Sleep(5s);

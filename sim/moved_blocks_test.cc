@@ -66,19 +66,23 @@ TEST(MovedBlocks, AJobWaitsForHoldersThatGotThemAfterItBegan) {
   EXPECT_EQ(Play(1, plan, RebootTheNewHolders).violation, "");
 }
 
+constexpr uint32_t kParts = 20;
 constexpr DatasetPlan kSmallCache{.records = 30'000, .record_bytes_max = 200};
 
 using Strike = std::function<void(Cluster&, Server&)>;
 
-Task<> StrikeAHolderOfACache(DatasetPlan data, Strike strike, Cluster& cluster, ApiClient& api) {
-  constexpr uint32_t kParts = 20;
-  const Records records(data);
-  const SourceFiles source(records, kParts, 1);
+Task<> CacheInParts(const SourceFiles& source, ApiClient& api) {
   for (uint32_t part = 0; part < kParts; ++part) {
     const Inputs inputs = ListInputs(source.parts()[part], "lines");
     AddOptions options{.dataset = "data", .part = part, .parts = kParts, .cache = true};
     co_await AddFiles(api, std::move(options), inputs, /*in_place=*/false);
   }
+}
+
+Task<> StrikeAHolderOfACache(DatasetPlan data, Strike strike, Cluster& cluster, ApiClient& api) {
+  const Records records(data);
+  const SourceFiles source(records, kParts, 1);
+  co_await CacheInParts(source, api);
   strike(cluster, WorkerOn(cluster, HolderOfFirstBlock(cluster)));
   co_await Within(api.host(), 120s, "the job", TimeJob(api, "data", "1"));
 }
@@ -106,14 +110,46 @@ TEST(MovedBlocks, AJobGoesRoundAnOnlyHolderWhoseLinksAreBroken) {
   }
 }
 
-TEST(MovedBlocks, WhatIsReadAgainRoundBrokenLinksStaysWhileTheJobRuns) {
-  const DatasetPlan data{.records = 40'000, .record_bytes_max = 2000, .compresses = false};
+constexpr DatasetPlan kCacheForWaves{
+    .records = 40'000, .record_bytes_max = 2000, .compresses = false};
+
+// Returns how many passes over the source were made.
+uint64_t ExpectNoCopyDeleted(const Script& script) {
   const ClusterPlan plan{.worker_memory_bytes = 24'000'000, .links = {.bytes_per_second = 500'000}};
-  const Strike cut = std::bind_front(CutOffFrom, 4);
-  Outcome outcome = Play(1, plan, std::bind_front(StrikeAHolderOfACache, data, cut));
+  Outcome outcome = Play(1, plan, script);
   EXPECT_EQ(outcome.violation, "");
   EXPECT_EQ(outcome.counts["job_in_waves"], 1);
-  EXPECT_EQ(outcome.counts["source_reread"], 1);
+  EXPECT_EQ(outcome.counts["reclaimed"], 0);
+  return outcome.counts["source_reread"];
+}
+
+TEST(MovedBlocks, WhatAJobCopiesRoundBrokenLinksStaysWhileItRuns) {
+  const Strike cut = std::bind_front(CutOffFrom, 4);
+  EXPECT_LE(ExpectNoCopyDeleted(std::bind_front(StrikeAHolderOfACache, kCacheForWaves, cut)), 1);
+}
+
+Task<> MendOnceRefused(Cluster& cluster, SourceFiles& source) {
+  while (!cluster.world.outcome().counts.contains("source_not_copied")) {
+    co_await cluster.client.Sleep(1ms);
+  }
+  source.Mend();
+}
+
+// A job that has found its source changed makes no copies of its own, and so asks for a pass.
+Task<> CutOffAHolderAndSpoilAtFirst(Cluster& cluster, ApiClient& api) {
+  const Records records(kCacheForWaves);
+  SourceFiles source(records, kParts, 1);
+  co_await CacheInParts(source, api);
+  CutOffFrom(4, cluster, WorkerOn(cluster, HolderOfFirstBlock(cluster)));
+  Dice dice(1);
+  for (uint32_t spoilt = 0; spoilt < 10 * kParts; ++spoilt) source.Spoil(dice);
+  TaskGroup mending(cluster.client);
+  mending.Spawn(MendOnceRefused(cluster, source));
+  co_await Within(api.host(), 120s, "the job", TimeJob(api, "data", "1"));
+}
+
+TEST(MovedBlocks, WhatIsReadAgainRoundBrokenLinksStaysWhileTheJobRuns) {
+  EXPECT_EQ(ExpectNoCopyDeleted(CutOffAHolderAndSpoilAtFirst), 1);
 }
 
 Task<> RebootDrainingHoldersAndCoordinators(Cluster& cluster, ApiClient& api) {

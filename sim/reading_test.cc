@@ -33,7 +33,7 @@ Task<> ReadPastAFrozenCoordinator(Cluster& cluster, ApiClient& api) {
         .query = {{"begin", segment.at("begin").dump()}, {"end", segment.at("end").dump()}}};
     const std::string holder = segment.at("holders").at(0);
     const Instant asked = host.Now();
-    const HttpResponse answer = co_await api.http().Send(holder, request, kDefaultPatience);
+    const HttpResponse answer = co_await api.http().Send(holder, request, kDefaultTimeout);
     EXPECT_EQ(answer.status, 200);
     EXPECT_LT(Seconds(host.Now() - asked), 1);
   }
@@ -273,7 +273,7 @@ TEST(Reading, AFullWorkerThatBorrowsDictionariesSlowlySeldomFallsSilent) {
   EXPECT_LE(SilencesWhileBorrowing(100), 6);
 }
 
-// Expected to fail, see journal/bugs/slow-borrowing-silences-a-worker.md.
+// Expected to fail, see journal/bugs/outputs/slow-borrowing-silences-a-worker.md.
 TEST(OpenBug, AFullWorkerThatBorrowsDictionariesSlowlyNeverFallsSilent) {
   const int silences = SilencesWhileBorrowing(150);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(silences, 0), "silences");
@@ -287,7 +287,7 @@ Task<double> TimeDownload(ApiClient& api, std::string& worker) {
   const std::string location = (co_await api.Send(request)).headers.at("location");
   worker = location.substr(0, location.find("/v1/"));
   request.path = location.substr(worker.size());
-  EXPECT_EQ((co_await api.http().Send(worker, request, kDefaultPatience)).status, 200);
+  EXPECT_EQ((co_await api.http().Send(worker, request, kDefaultTimeout)).status, 200);
   co_return Seconds(api.host().Now() - began);
 }
 
@@ -303,8 +303,8 @@ Task<> DownloadBesideASlowLink(Cluster& cluster, ApiClient& api) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(slowed, 5 * usual), "slowed");
 }
 
-// An open bug, so this is expected to fail: see journal/bugs/download-stays-with-slow-worker.md.
-TEST(Reading, ASlowWorkerSlowsOnlyItsOwnPartOfADownload) {
+// Expected to fail, see journal/bugs/outputs/download-stays-with-slow-worker.md.
+TEST(OpenBug, ASlowWorkerSlowsOnlyItsOwnPartOfADownload) {
   const ClusterPlan plan{.worker_memory_bytes = 19'500'000,
                          .links = {.bytes_per_second = 2'000'000}};
   EXPECT_EQ(Play(1, plan, DownloadBesideASlowLink).violation, "");

@@ -15,11 +15,13 @@ namespace eshuf::sim {
 namespace {
 
 constexpr Duration kOutageMax = 40s;
+constexpr Duration kStepsTime = 10s;
 
 // Each step makes several calls. Where they are slow, a read of many more steps would not end in
 // time even on a healthy cluster.
 uint64_t StepsMax(const ClusterPlan& cluster) {
-  return std::max<uint64_t>(256, 10s / (cluster.compute.offload + (3 * cluster.links.delay)));
+  return std::max<uint64_t>(256,
+                            kStepsTime / (cluster.compute.offload + (3 * cluster.links.delay)));
 }
 
 Task<std::unique_ptr<JobReader>> OpenReader(Reading& reading) {
@@ -85,7 +87,7 @@ Task<> ReadManifest(Reading reading) {
 
 // No value if the worker fails in a way after which a reader turns to another.
 Task<std::optional<std::string>> AskWorker(Reading& reading, std::string url, HttpRequest request) {
-  Result<HttpResponse> sent = co_await Try(reading.api.http().Send(url, request, kDefaultPatience));
+  Result<HttpResponse> sent = co_await Try(reading.api.http().Send(url, request, kDefaultTimeout));
   if (!sent.ok() || sent.value().status == 503 ||
       (sent.value().status == 403 && reading.world.time_was_in_doubt)) {
     reading.world.Count("path_worker_failed_a_reader");
@@ -191,6 +193,13 @@ Task<> ReadWhole(Reading reading) {
   co_await reader->ReadShards(0, reading.expected.shards, sink);
   Require(reading, left.empty(), "the length");
   if (reader->layout().segments().size() > 1) reading.world.Count("path_many_segments_read");
+}
+
+// With one lane, a step's bytes cross the holder's link and then the reader's.
+Duration WholeReadMax(const ExpectedEpoch& expected, const ClusterPlan& cluster) {
+  const Duration on_one_link =
+      Duration(1s) * expected.bytes.size() / cluster.links.bytes_per_second;
+  return 2 * (kStepsTime + (2 * on_one_link));
 }
 
 Task<> ReadAnyhow(Reading reading) {

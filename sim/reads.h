@@ -22,6 +22,10 @@ struct Reading {
 // Every shard, straight from the holders.
 Task<> ReadWhole(Reading reading);
 
+// Twice what the least of the readers needs for a whole epoch on a healthy cluster. On slow links
+// that can be longer than any recovery.
+Duration WholeReadMax(const ExpectedEpoch& expected, const ClusterPlan& cluster);
+
 // One of: the whole, some records with their numbers, the manifest, a shard by HTTP, or the slices
 // of some ranks.
 Task<> ReadAnyhow(Reading reading);

@@ -35,7 +35,7 @@ class Ranks {
       request.path = listing_.at("path");
       request.query = {{"begin", segment.at("begin").dump()}, {"end", segment.at("end").dump()}};
       const std::string holder = segment.at("holders").at(0);
-      Unpack(co_await api_->http().Send(holder, request, kDefaultPatience), records_);
+      Unpack(co_await api_->http().Send(holder, request, kDefaultTimeout), records_);
     }
   }
 
@@ -53,7 +53,7 @@ class Ranks {
                   {"stride", std::to_string(kStride)},
                   {"band", fmt::format("{},{},0,{}", begin, end, 2 * kRanks)}}};
     const std::string relay = listing_.at("relay").at("url");
-    const HttpResponse answer = co_await api_->http().Send(relay, request, kDefaultPatience);
+    const HttpResponse answer = co_await api_->http().Send(relay, request, kDefaultTimeout);
     EXPECT_EQ(answer.status, status) << answer.body.substr(0, 200);
     if (answer.status != 200) co_return;
     std::vector<std::string> found;

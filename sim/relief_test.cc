@@ -18,17 +18,17 @@ namespace {
 constexpr uint32_t kMachines = 5;
 constexpr const char* kOfferKey = "healing/offer";
 
-// The roster of one more coordinator, and the heartbeats that reach it.
+// The membership of one more coordinator, and the heartbeats that reach it.
 class Rival {
  public:
   explicit Rival(Process& host)
       : host_(&host), listener_(host.network().Listen(host.name() + std::string(kRpcPort))) {
     tasks_.Spawn(server_.Serve(*listener_));
-    tasks_.Spawn(roster_.Run());
+    tasks_.Spawn(membership_.Run());
     tasks_.Spawn(Beat());
   }
 
-  [[nodiscard]] const Roster& roster() const { return roster_; }
+  [[nodiscard]] const Membership& membership() const { return membership_; }
   void Hear(uint32_t machines) { machines_ = machines; }
 
  private:
@@ -51,7 +51,7 @@ class Rival {
   std::unique_ptr<Listener> listener_;
   RpcServer server_{*host_, "secret", 1, [] { return 0; }};
   RpcClient rpc_{*host_, MakeClusterPass("secret")};
-  Roster roster_{*host_, server_};
+  Membership membership_{*host_, server_};
   uint32_t machines_ = kMachines + 1;
   TaskGroup tasks_{*host_};
 };
@@ -67,18 +67,18 @@ Task<> BeAheadWithAndWithoutABreak(Cluster& cluster, ApiClient& /*api*/) {
 
   rival.Hear(kMachines);
   co_await host.Sleep(kDeadAfter - kHeartbeatInterval);
-  EXPECT_EQ(rival.roster().MachinesHeard(), kMachines + 1);
+  EXPECT_EQ(rival.membership().MachinesHeard(), kMachines + 1);
   TaskGroup relief(host);
-  relief.Spawn(RelieveHealer(host, meta, rival.roster()));
+  relief.Spawn(RelieveHealer(host, meta, rival.membership()));
   co_await host.Sleep(kClaimPause - (2 * kHeartbeatInterval));
-  EXPECT_EQ(rival.roster().MachinesHeard(), kMachines);
+  EXPECT_EQ(rival.membership().MachinesHeard(), kMachines);
   rival.Hear(kMachines + 1);
   co_await relief.Join();
   EXPECT_TRUE((co_await meta.Get(kOfferKey)).has_value());
 
   co_await host.Sleep(kHeartbeatInterval);
   const Instant began = host.Now();
-  co_await RelieveHealer(host, meta, rival.roster());
+  co_await RelieveHealer(host, meta, rival.membership());
   EXPECT_GE(host.Now() - began, kClaimPause);
   EXPECT_FALSE((co_await meta.Get(kOfferKey)).has_value());
 }

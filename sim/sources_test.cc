@@ -100,7 +100,7 @@ Task<> LoseAReaderAtWork(Cluster& cluster, ApiClient& api) {
   Destroy(cluster.machines[1]);
   const Instant vanished = host.Now();
   co_await job.Join();
-  EXPECT_LT(Seconds(host.Now() - vanished), Seconds(kRereadStepPatience));
+  EXPECT_LT(Seconds(host.Now() - vanished), Seconds(kRereadStepTimeout));
 }
 
 TEST(Sources, AReaderThatVanishesIsGivenUpOnceItIsMissed) {

@@ -1,4 +1,5 @@
 // Jobs in waves that split their tasks: for a worker that joins or leaves, and through a takeover.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -40,7 +41,8 @@ Task<> ShuffleAndRead(const Fault& fault, Cost& cost, Cluster& cluster, ApiClien
   co_await AddFromSource(api, std::move(options), *source);
   TaskGroup faults(cluster.client);
   faults.Spawn(fault(cluster));
-  cost.seconds = co_await TimeJob(api, "data", "1", /*spare=*/false);
+  cost.seconds =
+      co_await Within(cluster.client, 3min, "the job", TimeJob(api, "data", "1", /*spare=*/false));
   co_await faults.Join();
   const std::string job = (co_await api.Get("/v1/jobs")).at("jobs").at(0).at("job");
   const ExpectedEpoch expected({&records, 1}, {.datasets = {0}, .seed = "1"});
@@ -103,6 +105,21 @@ TEST_P(MidSplit, TheNextDriverEndsTheJobRightAndInGoodTime) {
 INSTANTIATE_TEST_SUITE_P(Milliseconds, MidSplit, testing::Values(0, 20, 150, 500, 3000),
                          testing::PrintToStringParamName());
 
+Task<> KillTheDriverAndTheHeirs(Cluster& cluster) {
+  co_await KillTheDriverAfterASplit(2s, cluster);
+  cluster.machines.front().hardware->link_in.slowness = 1;
+  for (Machine& machine : cluster.machines | std::views::drop(1)) {
+    machine.workers.front().Halt(false);
+    machine.workers.front().Resume(false);
+  }
+}
+
+// The next driver finds only the donor, whose task's id still names the cells that it gave up.
+// The donor is quick again, so no further split hands those on.
+TEST(Split, CellsWhoseHeirsDieWithTheDriverGetNewOnes) {
+  EXPECT_LT(CostOf(KillTheDriverAndTheHeirs).seconds, 2.5 * kIdealSeconds);
+}
+
 // All links but those into the first machines then have room to spare.
 Task<> JoinSpares(Cluster& cluster) {
   for (Machine& machine : cluster.machines | std::views::take(kMachines)) {
@@ -119,6 +136,18 @@ Task<> JoinSpares(Cluster& cluster) {
 
 TEST(Split, MachinesThatJoinTakeCellsWithinSeconds) {
   EXPECT_LT(CostOf(JoinSpares).seconds, 2 * kIdealSeconds);
+}
+
+Task<> Join(uint32_t machines, Cluster& cluster) {
+  co_await cluster.client.Sleep(3s);
+  for (uint32_t added = 0; added < machines; ++added) cluster.AddMachine();
+}
+
+// Expected to fail, see journal/sending-from-the-source.md. The holders' links set the pace.
+TEST(OpenBug, MachinesThatJoinDoNotSlowAJobOnStoredData) {
+  const double steady = CostOf(std::bind_front(Join, 0)).seconds;
+  const double seconds = CostOf(std::bind_front(Join, kMachines)).seconds;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(seconds, 1.03 * steady), "seconds");
 }
 
 // The job is then too long for the machine to end its task and send its segments to others.

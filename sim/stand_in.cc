@@ -32,7 +32,7 @@ pb::Segment SegmentOf(const pb::ExchangeJob& job, CellRange range) {
 }
 
 // Acknowledges what has ended, and keeps nothing, since no stand-in ever serves a restore.
-struct Witness {
+struct RevocationSink {
   template <typename Request, typename Reply = Request>
   Task<Reply> Acknowledge(const Request& /*request*/) {
     co_return Reply();
@@ -61,7 +61,7 @@ StandIn::StandIn(Host& host, StandInCommons& commons, std::string address, std::
 Task<> StandIn::Serve(std::string address, std::string coordinator) {
   RpcClient rpc(*host_, MakeClusterPass(kSecret));
   CoordinatorLink link(rpc, {std::move(coordinator)});
-  Witness witness;
+  RevocationSink revocations;
   RpcServer server(*host_, std::string(kSecret), id_, [&] { return link.UnixSeconds(); });
   server.Handle(*this, &StandIn::Follow);
   server.Handle(*this, &StandIn::Cancel);
@@ -69,10 +69,10 @@ Task<> StandIn::Serve(std::string address, std::string coordinator) {
   server.Handle(*this, &StandIn::Prove);
   server.Handle(*this, &StandIn::Cut);
   blobs_.ServeOn(server);
-  server.Handle(witness, &Witness::Add);
-  server.Handle(witness, &Witness::Acknowledge<pb::RevokedSums>);
-  server.Handle(witness, &Witness::Acknowledge<pb::WhichAreFinished>);
-  server.Handle(witness, &Witness::Acknowledge<pb::FinishedOwners, pb::Empty>);
+  server.Handle(revocations, &RevocationSink::Add);
+  server.Handle(revocations, &RevocationSink::Acknowledge<pb::RevokedSums>);
+  server.Handle(revocations, &RevocationSink::Acknowledge<pb::WhichAreFinished>);
+  server.Handle(revocations, &RevocationSink::Acknowledge<pb::FinishedOwners, pb::Empty>);
 
   pb::Heartbeat heartbeat;
   heartbeat.mutable_peer()->set_id(id_);
@@ -150,7 +150,8 @@ pb::TaskStatus StandIn::Collect(const pb::ExchangeJob& job, const TaskKey& key) 
   status = task->status;
   task->news = 0;
   const bool orders = key.kind == pb::TaskId::ORDER;
-  if (orders || task->bytes_read > 0) status.set_seconds(Seconds(host_->Now() - task->began));
+  if (orders || (task->bytes_read > 0 && !status.done()))
+    status.set_seconds(Seconds(host_->Now() - task->began));
   if (status.done() && orders) AddSegments(job, task->places, task->pieces, status);
   if (status.done()) work_.Erase(key);
   PackWavesLacked(status);

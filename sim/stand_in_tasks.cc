@@ -89,6 +89,13 @@ void StandInTasks::FollowWaves(Job& job, const pb::FollowTasks& request) {
       if (opened > wave.opened) wave = {.opened = opened};
     }
     std::erase_if(job.unsent, [&](const Run& run) { return !staying.contains(run.wave); });
+    // A task that began after it was cancelled must not pass for that of its wave's next opening.
+    const auto is_past = [&](const Key& key) {
+      return key.kind == pb::TaskId::PARTITION &&
+             !staying.contains(WaveOf(job.job.waves(), key.range.begin));
+    };
+    std::erase_if(job.line, is_past);
+    std::erase_if(job.tasks, [&](const auto& task) { return is_past(task.first); });
     for (Work& task : job.tasks | std::views::values) {
       std::erase_if(task.misses, [&](const auto& one) { return !staying.contains(one.first); });
     }
@@ -128,10 +135,9 @@ void StandInTasks::Begin(Job& job, const pb::RunTask& request) {
   }
   for (const pb::BlockSource& source : request.blocks())
     task.bytes += static_cast<double>(source.block().blob().size());
-  std::vector<CellRange> wanted;
-  uint32_t places = request.wanted().empty() ? job.job.cells() : 0;
-  for (const pb::CellRange& range : request.wanted())
-    places += wanted.emplace_back(CellsOf(range)).size();
+  std::vector<CellRange> wanted = WantedOf(job.job, request);
+  uint32_t places = wanted.empty() ? job.job.cells() : 0;
+  for (const CellRange range : wanted) places += range.size();
   task.bytes_to_send = task.bytes * places / job.job.cells();
   task.unsent_bytes_max = request.unsent_bytes_max();
   StandInExchange::Wave& wave = exchange_->WaveOf(key.job, WaveOf(waves, key.range.begin));
@@ -212,6 +218,7 @@ void StandInTasks::MakeRuns(Job& job, double& bytes) {
     task.status.set_fraction(task.bytes_read / task.bytes);
     if (!ends) return;
     task.status.set_done(true);
+    task.status.set_seconds(Seconds(host_->Now() - task.began));
     Tell(task);
     if (!job.job.has_waves()) continue;
     job.unsent.push_back({.wave = WaveOf(job.job.waves(), key.range.begin),

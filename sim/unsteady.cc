@@ -2,9 +2,11 @@
 // against the ideal, and checks its epoch. See docs/internals/simulator.md.
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "cluster/client/load/upload.h"
@@ -49,6 +51,7 @@ struct Options {
   uint32_t copies = 3;
   double limit = 8;
   bool verbose = false;
+  bool timeline = false;
 
   [[nodiscard]] uint64_t Scaled(uint64_t bytes) const {
     return static_cast<uint64_t>(scale * static_cast<double>(bytes));
@@ -157,6 +160,7 @@ class Trial {
     world_->verbose = options_->verbose;
     TaskGroup faults(host);
     faults.Spawn(player_.Play());
+    if (options_->timeline) faults.Spawn(PrintTimeline());
     co_await Race(host, Shuffle(), world_->SleepUntil(clock.At(setting_.horizon_seconds)));
     faults.Cancel();
     world_->verbose = false;
@@ -173,6 +177,26 @@ class Trial {
     const Reading reading{*world_, api_, job_.at("job"), data_->epoch, cluster_.plan};
     co_await ReadWhole(reading);
     world_->Stop();
+  }
+
+  // Each line has what the machines have received, and then sent, in tenths of a usual link.
+  Task<> PrintTimeline() {
+    std::map<const Device*, uint64_t> served;
+    for (int second = 0;; ++second) {
+      std::string line;
+      for (const auto link : {&Hardware::link_in, &Hardware::link_out}) {
+        line += " |";
+        for (Machine& machine : cluster_.machines) {
+          if (!machine.hardware) continue;
+          const Device& device = (*machine.hardware).*link;
+          const uint64_t bytes =
+              device.bytes_served - std::exchange(served[&device], device.bytes_served);
+          line += fmt::format("{:3.0f}", 10.0 * bytes / options_->LinkBytesPerSecond());
+        }
+      }
+      if (second > 0) fmt::print("{:3} s{}\n", second, line);
+      co_await cluster_.client.Sleep(1s);
+    }
   }
 
   Task<> Store() {
@@ -310,6 +334,7 @@ int Main(int argc, char** argv) {
   app.add_option("--limit", options.limit, "Give a job up after so many times --seconds")
       ->check(CLI::PositiveNumber);
   app.add_flag("--verbose", options.verbose, "Print the log of each job");
+  app.add_flag("--timeline", options.timeline, "Print what each link carries in each second");
   CLI11_PARSE(app, argc, argv);
   if (options.scale == 0)
     options.scale = std::max(kScaleMin, options.workers / kWorkersAtFullScale);

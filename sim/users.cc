@@ -6,6 +6,7 @@
 
 #include "cluster/client/exclusions.h"
 #include "cluster/coordinator/catalog/datasets.h"
+#include "cluster/coordinator/membership/absence_timing.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_timing.h"
 #include "sim/reads.h"
@@ -16,8 +17,9 @@ namespace {
 
 using Fate = JobPlan::Fate;
 
-// Finding out that data is gone for good takes longer than any recovery.
-constexpr Duration kDespairMax = 300s;
+// Finding out that data is gone for good takes longer than any recovery, since a silent worker
+// may hold it for kAbsenceMax.
+constexpr Duration kDespairMax = kAbsenceMax + 300s;
 
 bool Mentions(std::string_view text, std::string_view words) {
   return text.find(words) != std::string_view::npos;
@@ -220,7 +222,11 @@ Task<> Users::Submit(Job& job) {
     excluded[datasets_[dataset].name] = NumberSet::Of(numbers);
   }
   request.update(co_await SendExclusions(api_, excluded));
+  // A job that is still queued at the second request has its priority raised.
+  const int64_t priority = static_cast<int64_t>(job.plan.epoch + names.size()) % 3 - 1;
+  request["priority"] = priority;
   const nlohmann::json first = co_await PostJob(request);
+  request["priority"] = priority + 1;
   const nlohmann::json again = co_await PostJob(request);
   if (first.at("job") != again.at("job") && !MayFail(first.at("job"))) {
     world_->Fail("one request made two jobs");
@@ -330,7 +336,9 @@ Task<> Users::ReadEverything() {
 Task<> Users::ReadCommitted() {
   for (Job& job : jobs_) {
     if (job.state != "committed" || job.removal_sent) continue;
-    co_await Insist("reading all of " + job.id, [&] { return Read(job, true); });
+    co_await Insist(
+        "reading all of " + job.id, [&] { return Read(job, true); },
+        WholeReadMax(job.expected, *cluster_plan_));
   }
 }
 

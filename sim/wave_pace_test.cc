@@ -83,7 +83,7 @@ TEST(WavePace, AReceiverAtTwoThirdsOfTheSpeedDoesNotSetThePace) {
   EXPECT_LT(cost.seconds, 1.35 * 52);
 }
 
-// Expected to fail, see journal/bugs/brief-stalls-add-up.md.
+// Expected to fail, see journal/bugs/jobs/brief-stalls-add-up.md.
 TEST(OpenBug, BriefStallsOfDifferentWorkersDoNotAddUp) {
   const double seconds = CostOf({.all_stall = true}).seconds;
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(seconds, 1.35 * 52), "seconds");
@@ -118,11 +118,39 @@ double SecondsOfThreeBeside(uint32_t starved) {
   return seconds;
 }
 
-// Expected to fail, see journal/bugs/starved-workers-set-the-pace.md.
+// Expected to fail, see journal/bugs/jobs/starved-workers-set-the-pace.md.
 TEST(OpenBug, WorkersThatHardlyRunDoNotSetThePace) {
   const double alone = SecondsOfThreeBeside(0);
   const double seconds = SecondsOfThreeBeside(2);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(seconds, 1.5 * alone), "seconds");
+}
+
+Task<> TimeWithHungDisks(uint32_t hung, double& seconds, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 60'000'000, 200);
+  co_await cluster.client.Sleep(5s);
+  for (uint32_t worker = 0; worker < hung; ++worker) ++cluster.Workers()[worker]->disk.hangs;
+  seconds = co_await TimeJob(api, "data", "1", /*spare=*/false);
+}
+
+// Each block has three copies, so one of them can be read.
+double SecondsOfFourWithHungDisks(uint32_t hung) {
+  ClusterPlan plan = BedNamed("large").cluster;
+  plan.machines = 4;
+  plan.worker_memory_bytes = 32'000'000;
+  plan.hardware->disk_bytes_per_second = 100'000'000;
+  double seconds = 0;
+  const Outcome outcome =
+      Play(1, plan, std::bind_front(TimeWithHungDisks, hung, std::ref(seconds)));
+  EXPECT_EQ(outcome.violation, "");
+  EXPECT_TRUE(outcome.counts.contains("job_in_waves"));
+  return seconds;
+}
+
+// Expected to fail, see journal/bugs/jobs/half-of-the-disks-hang.md.
+TEST(OpenBug, TwoHungDisksOfFourCostAtMostTwiceAsMuchAsOne) {
+  const double with_one = SecondsOfFourWithHungDisks(1);
+  const double seconds = SecondsOfFourWithHungDisks(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(seconds, 2 * with_one), "seconds");
 }
 
 }  // namespace

@@ -52,6 +52,11 @@ struct Cost {
   Counts events;
 };
 
+struct Work {
+  size_t jobs = 1;
+  uint64_t record_bytes = 1000;
+};
+
 using Strike = std::function<void(Cluster&)>;
 
 Task<> StrikeAfter(Cluster& cluster, Duration delay, Strike strike) {
@@ -61,8 +66,9 @@ Task<> StrikeAfter(Cluster& cluster, Duration delay, Strike strike) {
 
 Task<> RunJob(ApiClient& api, size_t job) { co_await TimeJob(api, "data", std::to_string(job)); }
 
-Task<> Measure(size_t jobs, const Strike& strike, Cost& cost, Cluster& cluster, ApiClient& api) {
-  co_await AddDataset(api, "data", kJobBytes, 80 * kMachines);
+Task<> Measure(Work work, const Strike& strike, Cost& cost, Cluster& cluster, ApiClient& api) {
+  const size_t jobs = work.jobs;
+  co_await AddDataset(api, "data", kJobBytes, 80 * kMachines, work.record_bytes);
   for (Machine& machine : cluster.machines) {
     machine.hardware->disk_reads.bytes_served = machine.hardware->disk_writes.bytes_served = 0;
   }
@@ -80,10 +86,10 @@ Task<> Measure(size_t jobs, const Strike& strike, Cost& cost, Cluster& cluster, 
   cost.repeated = tasks.extra / tasks.useful;
 }
 
-Cost CostOf(const Strike& strike, size_t jobs = 1) {
+Cost CostOf(const Strike& strike, Work work = {}) {
   Cost cost;
   Outcome outcome =
-      Play(1, Plan(), std::bind_front(Measure, jobs, std::cref(strike), std::ref(cost)));
+      Play(1, Plan(), std::bind_front(Measure, work, std::cref(strike), std::ref(cost)));
   EXPECT_EQ(outcome.violation, "");
   cost.events = std::move(outcome.counts);
   EXPECT_TRUE(cost.events.contains("job_in_waves"));
@@ -120,7 +126,7 @@ TEST(Waves, NeighbouringSegmentsLieOnDifferentMachines) {
 }
 
 TEST(Waves, JobsThatComeTogetherTakeTurnsAndStillReadEachByteOnce) {
-  const Cost cost = CostOf([](Cluster& /*cluster*/) {}, 4);
+  const Cost cost = CostOf([](Cluster& /*cluster*/) {}, {.jobs = 4});
   EXPECT_EQ(cost.events.at("job_in_waves"), 4);
   EXPECT_FALSE(cost.events.contains("second_attempts"));
 }
@@ -129,6 +135,17 @@ TEST(Waves, ALostWorkerCostsOnlyTheWavesThatHadPassed) {
   const Cost cost = CostOf([](Cluster& cluster) { Victim(cluster).Halt(false); });
   EXPECT_TRUE(cost.events.contains("second_attempts"));
   EXPECT_LT(cost.repeated, 0.6);
+}
+
+// Short records would cost a whole page each.
+TEST(Waves, HeirsOfAWorkerThatIsLostLateReadOnlyTheirOwnRecords) {
+  const Strike strike = [](Cluster& cluster) {
+    cluster.board.carriers.Spawn(
+        StrikeAfter(cluster, 9s, [](Cluster& again) { Victim(again).Halt(false); }));
+  };
+  const Cost cost = CostOf(strike, {.record_bytes = 30'000});
+  EXPECT_TRUE(cost.events.contains("second_attempts"));
+  EXPECT_LT(cost.read, 2);
 }
 
 void JoinSpare(Cluster& cluster) {
@@ -206,7 +223,7 @@ Task<> PauseUntilNoticed(Cluster& cluster) {
   --Victim(cluster).process.pauses;
 }
 
-TEST(Waves, AShortPauseCostsNoSecondLap) {
+TEST(Waves, AShortPauseCostsNoSecondPass) {
   const Cost cost =
       CostOf([](Cluster& cluster) { cluster.board.carriers.Spawn(PauseUntilNoticed(cluster)); });
   EXPECT_TRUE(cost.events.contains("worker_late"));

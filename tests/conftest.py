@@ -12,6 +12,7 @@ pytest_plugins = ["hanging_mount", "nodes", "released", "s3_server"]
 from harness import Cluster, Eshuf, hold_port, new_name  # noqa: E402
 
 SLOW_FILES = {"test_guide", "test_memory", "test_packages", "test_uniformity"}
+LONGEST_TEST = "test_two_machines_lost_at_once[False]"  # It runs first, so that it ends in time.
 
 
 def pytest_configure():
@@ -29,6 +30,7 @@ def pytest_collection_modifyitems(items):
         is_light = folder in ("local", "order", "parquet", "project", "tokens", "trainers")
         if (is_light and item.path.stem not in SLOW_FILES) or item.get_closest_marker("sanitized"):
             item.add_marker("quick")
+    items.sort(key=lambda item: item.name != LONGEST_TEST)
 
 
 def pytest_sessionfinish(session):
@@ -48,10 +50,11 @@ def _default_sigterm():
 def _clusters(tmp_path_factory):
     with contextlib.ExitStack() as stack:
 
-        def start(workers=3, memory="64MB", binary=Eshuf.binary, **flags):
+        def start(workers=3, memory="64MB", binary=Eshuf.binary, environment=None, **flags):
             folder = tmp_path_factory.mktemp("cluster")
             cluster = Cluster(folder, workers=workers, memory=memory, **flags)
             cluster.binary = binary
+            cluster.environment |= environment or {}
             stack.callback(_keep_only_logs, folder)
             stack.callback(cluster.down)
             cluster.up()

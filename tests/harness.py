@@ -129,11 +129,39 @@ class Eshuf:
     def json(self, *arguments, **options):
         return json.loads(self.run(*arguments, "--json", **options))
 
+    def copies_not_good(self, job):
+        """How many of the job's copies `verify` finds bad, or cannot check."""
+        result = self.json("verify", job)
+        return result["copies_bad"] + result["copies_unchecked"]
+
     def fail(self, *arguments, **options):
         """The standard error of a command that must fail, but not by a signal."""
         result = self.attempt(*arguments, **options)
         assert result.returncode > 0, f"{result.args} gave {result.returncode}: {result.stderr}"
         return result.stderr
+
+    def error(self, *arguments, **options):
+        """The JSON of the error of a command that must fail."""
+        return json.loads(self.fail(*arguments, "--json", **options).splitlines()[-1])
+
+    def code(self, *arguments, **options):
+        return self.error(*arguments, **options)["code"]
+
+    def problems(self, **options):
+        """The text of `health`'s problems, by their codes. Empty if `health` got no report."""
+        output = self.attempt("health", "--json", **options).stdout
+        report = json.loads(output or '{"problem_codes": [], "problems": []}')
+        texts = {}
+        for code, text in zip(report["problem_codes"], report["problems"], strict=True):
+            texts[code] = f"{texts[code]}\n{text}" if code in texts else text
+        return texts
+
+    def await_problem(self, code, naming=""):
+        def is_reported():
+            problems = self.problems()
+            return code in problems and naming in problems[code]
+
+        wait_until(is_reported, f"health reports {code} {naming}")
 
 
 class Process:

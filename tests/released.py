@@ -20,10 +20,14 @@ from stored_cluster import (
     CSV_HEADER,
     CSV_ROWS,
     DOCUMENTS,
+    FILTER,
+    FILTERED,
     FROM_SOURCES,
     HEADED_ROWS,
     LINES,
     MIXTURE,
+    PASSED,
+    ROLES,
     SAMPLE_KEYS,
     SOURCES,
     TEXT,
@@ -68,7 +72,7 @@ def assert_whole_from_format_3(cluster, folder):
     assert cluster.shuffle("documents", *MIXTURE) == job
     assert cluster.run("manifest", job) == next(folder.glob("mixture/*manifest.json")).read_bytes()
     assert cluster.json("verify", folder / "mixture")["ok"]
-    assert cluster.json("verify", job)["copies_bad"] == 0
+    assert cluster.copies_not_good(job) == 0
     assert cluster.json("audit", job)["ok"]
     new = cluster.run("cat", cluster.shuffle("documents", "--seed=new"))
     assert new == b"".join(reference.shuffle(DOCUMENTS, "new"))
@@ -128,10 +132,35 @@ def assert_whole_from_format_5(cluster, folder):
         assert lengths == tuple(len(record) // 2 for record in shard)
 
     assert (datasets["withheld"]["state"], datasets["kept"]["state"]) == ("withheld", "ready")
-    assert "is withheld" in cluster.fail("submit", "withheld", "--seed=new")
+    assert cluster.code("submit", "withheld", "--seed=new") == "dataset_withheld"
     jobs = [(names["withheld_job"], "stored"), (cluster.shuffle("kept", "--seed=new"), "new")]
     for job, seed in jobs:
         assert cluster.run("cat", job) == b"".join(reference.shuffle(LINES[:50], seed))
+
+
+def assert_filters_give_their_records(cluster, names):
+    for name in names:
+        for seed in "stored", "new":
+            job = cluster.shuffle(name, "--seed", seed)
+            assert (job == cluster.names[f"{name}_job"]) == (seed == "stored")
+            assert cluster.run("cat", job) == b"".join(reference.shuffle(PASSED, seed))
+            assert cluster.json("locate", job, 0)["where"] == FILTER
+
+
+def assert_whole_from_format_8(cluster):
+    assert_filters_give_their_records(cluster, FILTERED)
+    job = cluster.names["filtered-cache_job"]
+    status = cluster.json("status", job)
+    assert status["priority"] == -7
+    assert status["seconds_queued"] <= status["ended"] - status["submitted"]
+    teams = {team["name"]: team for team in cluster.json("team", "list")["teams"]}
+    assert (teams["vision"]["weight"], teams["kept"]["weight"]) == (3, 1)
+    assert {name: teams[name]["role"] for name in ROLES} == ROLES
+    for name, role in ROLES.items():
+        team = Team(cluster, name, cluster.names[f"{role}_token"])
+        assert team.request("GET", f"/v1/jobs/{job}").status == 200
+        answer = team.request("GET", f"/v1/jobs/{job}/manifest")
+        assert answer.status == (200 if role == "admin" else 403)
 
 
 def assert_whole(cluster, folder):
@@ -139,17 +168,17 @@ def assert_whole(cluster, folder):
     trainer = Eshuf(ESHUF_URL=cluster.url, ESHUF_TOKEN=cluster.names["token"])
     trainer.run("get", lines_job, "-o", folder / "stored")
     assert_output(folder / "stored", LINES, "stored", epoch=1, shard_count=3)
-    assert "no job" in trainer.fail("status", table_job)
+    assert trainer.code("status", table_job) == "no_job"
     if "revoked_token" in cluster.names:  # From format 3 on. The backup still has the token.
         revoked = Eshuf(ESHUF_URL=cluster.url, ESHUF_TOKEN=cluster.names["revoked_token"])
-        assert "revoked" in revoked.fail("jobs")
+        assert revoked.code("jobs") == "bad_token"
     if "removed" in cluster.names:  # From format 4 on. The backup still has the job.
-        assert "no job" in cluster.fail("status", cluster.names["removed"])
+        assert cluster.code("status", cluster.names["removed"]) == "no_job"
     assert cluster.run("cat", table_job) == b"".join(
         [CSV_HEADER, *reference.shuffle(CSV_ROWS, "stored")]
     )
     for job in (lines_job, table_job):
-        assert cluster.json("verify", job)["copies_bad"] == 0
+        assert cluster.copies_not_good(job) == 0
         assert cluster.json("audit", job)["ok"]
     place = cluster.json("locate", lines_job, reference.order(len(LINES), "stored", 1).index(4500))
     assert (place["record"], place["file"], place["record_in_file"]) == (4500, "second.txt", 500)
@@ -159,11 +188,14 @@ def assert_whole(cluster, folder):
     latest = ["documents"] * ("mixture_job" in cluster.names)
     names = sorted(dataset["name"] for dataset in datasets)
     fifth = [*FROM_SOURCES, "withheld", "kept"] * ("withheld_job" in cluster.names)
-    assert names == sorted(["lines", "samples", *later, *latest, *fifth])
+    eighth = [*FILTERED] * ("monitor_token" in cluster.names)
+    assert names == sorted(["lines", "samples", *later, *latest, *fifth, *eighth])
     if token := cluster.names.get("closed_token"):
         assert Team(cluster, "closed", token).request("GET", "/v1/jobs").status == 401
         review = cluster.json("team", "confirm", "closed", "--dry-run")
         assert (review["closed"], len(review["tokens"])) == (True, 1)
+    if eighth:
+        assert_whole_from_format_8(cluster)
     if fifth:
         assert_whole_from_format_5(cluster, folder)
     if latest:

@@ -7,6 +7,7 @@ busiest worker's event loop ran. The last line is the GB/s of each worker of the
 
 import argparse
 import json
+import os
 import statistics
 import tempfile
 import time
@@ -16,10 +17,17 @@ from pathlib import Path
 from bench.common import report, workload
 from bench.common.workload import Workload
 from bench.epoch.cluster import Cluster, Epochs, local_cluster
-from bench.interfaces.limits import CORES
 from bench.interfaces.meter import measure
 
-DELETING_SECONDS = 1
+CORES = len(os.sched_getaffinity(0))
+FREEING_SECONDS = 1  # A file's pages outlast its name.
+
+
+def wait_until_deleted(folder: str) -> None:
+    """Workers delete an epoch seconds after `rm`, which would count against the next job."""
+    while any(name.startswith("s-") for _, _, names in os.walk(folder) for name in names):
+        time.sleep(0.1)
+    time.sleep(FREEING_SECONDS)
 
 
 def one_job(args: argparse.Namespace, cluster: Cluster, pids: list[int]) -> report.Figures:
@@ -30,7 +38,6 @@ def one_job(args: argparse.Namespace, cluster: Cluster, pids: list[int]) -> repo
     sent = sum(worker["bytes_sent"] for worker in cluster.workers()) - sent_before
     gigabytes = Epochs(args, cluster, Path(), "").stream(job.strip(), seed)[1] / 1e9
     cluster.call("rm", job.strip())
-    time.sleep(DELETING_SECONDS)
     return {
         "seconds": used["seconds"],
         "gb_a_second_each": gigabytes / len(pids) / used["seconds"],
@@ -51,6 +58,7 @@ def run_layout(args: argparse.Namespace, source: Path, workers: int) -> list[rep
 
         def measure_round() -> Iterator[tuple[str, report.Figures]]:
             yield str(workers), one_job(args, cluster, [x["pid"] for x in status["workers"]])
+            wait_until_deleted(folder)
 
         return report.repeat(args.warmups, args.runs, measure_round)[str(workers)]
 

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/protocol/waves.h"
 #include "cluster/worker/exchange/test_worker.h"
 
 namespace eshuf {
@@ -56,9 +57,9 @@ void Measure(const std::string& folder, uint32_t record_bytes) {
     // The first round touches the memory.
     for (uint32_t round = 0; round <= rounds; ++round) {
       if (round == 1) before = UsageSoFar();
-      request.clear_wanted();
       const uint32_t first = round % parts * places;
-      SetRange(*request.add_wanted(), CellRange{.begin = first, .end = first + places});
+      const CellRange wanted{.begin = first, .end = first + places};
+      SetWanted(request, {&wanted, 1});
       JobState state = worker.NewState();
       memory = worker.MakeRun(state, request);
     }

@@ -75,10 +75,15 @@ class Engine(ExitStack, ABC):
 
 
 class Eshuf(Engine):
-    """Its form is one worker with all the memory, or eight small ones."""
+    """Its form is one large worker with all the memory, or eight small ones.
+
+    The forms cache and in-place have a large worker, and time a first epoch: each run loads the
+    files with that flag.
+    """
 
     cluster: Cluster
     job = ""
+    load_in_each_run = ""  # The flag for it.
 
     def start(self, form: str) -> dict[str, float]:
         machines, program = self.machines, self.args.eshuf
@@ -104,6 +109,12 @@ class Eshuf(Engine):
         count = len(machines.addresses)
         wait_until(lambda: self._worker_count() == workers * count)
 
+        if form in ("cache", "in-place"):
+            self.load_in_each_run = f"--{form}"
+            for file in self.files:  # Workers know a file by its path, size and time.
+                os.utime(file, (1e9, 1e9))
+            machines.gather()
+            return {}
         machines.gather()
         start = time.monotonic()
         own = self.files[len(self.files) * machines.index // count :][: len(self.files) // count]
@@ -118,6 +129,11 @@ class Eshuf(Engine):
         """A dataset for each machine, since parts with the same records are refused."""
         datasets = [f"data-{index}" for index in range(len(self.machines.addresses))]
         request = ["--seed", seed, "--shards", str(len(self.files)), "--wait", "--json"]
+        if self.load_in_each_run:
+            datasets = ["data"]
+            flags = [self.load_in_each_run, "--allow=links"]
+            self.cluster.call("dataset", "add", "data", *self.files, *flags)
+            request += ["--no-spare", "--for-export"]
         self.job = json.loads(self.cluster.call("submit", *datasets, *request))["job"]
 
     def check_and_remove(self, seed: str) -> None:
@@ -130,6 +146,8 @@ class Eshuf(Engine):
         self.data.join_shards(shard for shards in machines.gather(found) for shard in shards)
         if machines.first:
             self.cluster.call("rm", job)
+        if machines.first and self.load_in_each_run:
+            self.cluster.call("dataset", "rm", "data")
 
 
 class Peer(Engine):

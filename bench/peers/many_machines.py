@@ -21,6 +21,7 @@ from bench.peers.engines import Engine, Eshuf, Ray, Spark, data_of
 
 ENGINES: dict[str, type[Eshuf | Spark | Ray]] = {"eshuf": Eshuf, "spark": Spark, "ray": Ray}
 ENTRIES = ["eshuf:large", "eshuf:small", "spark:raw", "spark:lz4", "ray:pull", "ray:push"]
+FIRST_EPOCHS = ["eshuf:cache", "eshuf:in-place"]  # Their times include the load.
 
 # So that no run starts amid the last one's clean-up, or on memory that it has just freed.
 REST_SECONDS = 3
@@ -68,7 +69,7 @@ def main() -> None:
     parser.set_defaults(dir=Path("/var/tmp/eshuf-peers"))
     parser.add_argument("--hosts", required=True, help="all machines, with commas")
     parser.add_argument("--index", type=int, required=True, help="this machine's place in them")
-    parser.add_argument("--entries", nargs="+", default=ENTRIES, choices=ENTRIES)
+    parser.add_argument("--entries", nargs="+", default=ENTRIES, choices=ENTRIES + FIRST_EPOCHS)
     parser.add_argument("--sample", type=Path, help="real lines, of which each file is a copy")
     parser.add_argument("--rounds", type=int, default=2, help="turns that each entry gets")
     parser.add_argument("--memory-gb", type=float, default=5, help="of each machine's engine")

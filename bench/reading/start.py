@@ -57,6 +57,7 @@ class Run:
         calls: list[tuple[Any, ...]] = []
         rigs.watch_requests(lambda arguments, _: calls.append(arguments))
         self.start_rank(rank)
+        calls = [call for call in calls if not call[0].endswith("/readyz")]
         return calls[: 1 + next(n for n, call in enumerate(calls) if "/segments?" in call[0])]
 
 
@@ -75,7 +76,7 @@ class ReplayedRank:
             path = re.sub(r"position=\d+", f"position={first}", url[url.index("/v1/") :])
             path = re.sub(r"(?<=/jobs/)\w+", job, path)
             answer = await self._call(self._coordinators, f"{method} {path}", headers, body or b"")
-            job = job or json.loads(answer)["job"]
+            job = job or json.loads(answer).get("job", "")
         listing = json.loads(answer)
         segment = listing["segments"][0]
         query = f"begin={first}&end={segment['end']}&offset={first}&run={run.batch}&stride={stride}"

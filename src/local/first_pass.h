@@ -33,9 +33,9 @@ struct FirstPass {
 
 struct Partitioned {
   std::unique_ptr<Runs> runs;
-  std::unique_ptr<Stash> blocks;        // That the runs refer to, unless their own stash has them.
+  std::unique_ptr<Stash> blocks;        // What the runs refer to, unless their own stash has it.
   std::unique_ptr<MappedInput> mapped;  // Likewise.
-  Digest digest;                        // That the output must have.
+  Digest digest;                        // The digest that the output must have.
   Skipped skipped;
 };
 

@@ -47,7 +47,7 @@ class Mixer {
   [[nodiscard]] std::vector<SourceAmount> Expected() const;
   [[nodiscard]] uint64_t ExpectedBytes() const;
 
-  // Its bounds are exact only for sources that have been counted.
+  // The rules' bounds are exact only for sources that have been counted.
   [[nodiscard]] std::shared_ptr<const pb::MixRules> Rules() const;
   [[nodiscard]] const pb::Mixture& mix() const { return mix_; }
 

@@ -14,7 +14,7 @@ namespace eshuf {
 // Copies share their tables.
 class CellFilter {
  public:
-  // It wants all places.
+  // The default filter wants all places.
   CellFilter() = default;
 
   // `places` ascend, do not overlap and lie among the `cells`, or it throws kInvalid. Without any,

@@ -12,7 +12,7 @@
 #include "shuffle/key_sort.h"
 #include "shuffle/packed_keys.h"
 #include "shuffle/record_finder.h"
-#include "shuffle/twins.h"
+#include "shuffle/repeat_renamer.h"
 
 namespace eshuf {
 namespace {
@@ -86,7 +86,7 @@ class SortedRange::Orderer {
     const std::span<RecordRow> rows = Carve<RecordRow>(spare, count);
     if (!plan_->mix || plan_->mix->renamed().empty())
       return GatherAsTheyAre(rows, first, chunk, sink);
-    TwinRenamer twins(*plan_->mix, plan_->job_key);
+    RepeatRenamer renamer(*plan_->mix, plan_->job_key);
     std::span<const RecordRow> begun;
     const ByteSink with_rows = [&](std::string_view chunk) { sink(chunk, begun); };
     std::string buffer(kChunkBytes, '\0');
@@ -94,7 +94,7 @@ class SortedRange::Orderer {
     const Ordered ordered = GatherAsTheyAre(
         rows, first, chunk, [&](std::string_view chunk, std::span<const RecordRow> so_far) {
           begun = so_far;
-          twins.Add(chunk, so_far, out);
+          renamer.Add(chunk, so_far, out);
         });
     out.Flush();
     return ordered;

@@ -19,7 +19,8 @@
 namespace eshuf {
 
 struct Ordered {
-  Digest digest;  // Of the records as they came, before any got new keys; see shuffle/twins.h.
+  Digest digest;                    // Of the records as they came, before any got new keys; see
+                                    // shuffle/repeat_renamer.h.
   std::span<const RecordRow> rows;  // In key order. They live in the scratch memory.
 };
 

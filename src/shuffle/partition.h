@@ -94,11 +94,11 @@ class RunScatter {
   char* records_;
   std::span<RunMark> marks_;
   CellLines lines_;
-  bool lined_ = false;                     // They pay, and there is room for them.
+  bool lined_ = false;                     // The lines pay, and there is room for them.
   std::span<const NumberedBlock> blocks_;  // Those that have not ended. So is the next.
   std::span<Target> targets_;
   size_t index_ = 0;   // Of the record that comes next, in its block.
-  size_t within_ = 0;  // Its bytes that have come.
+  size_t within_ = 0;  // The bytes of that record that have come.
 };
 
 // Some cells of a run, in its file.

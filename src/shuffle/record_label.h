@@ -34,7 +34,7 @@ class RecordLabels {
     return short_bytes_ + (size >= kLongSize ? 4 : 0);
   }
 
-  // Its low bytes are the label, but for a size that follows.
+  // The word's low bytes are the label, but for a size that follows.
   static uint64_t WordOf(RecordRow row) {
     return (row.number << 16) | std::min(row.size, kLongSize);
   }

@@ -31,5 +31,5 @@ def assert_every_reader_gets(cluster, job, records, folder):
     assert read_in_python(cluster, job) == order
     shard = fetch(cluster, f"/v1/jobs/{job}/shards/shard-00003.txt").body
     assert shard == (folder / "shard-00003.txt").read_bytes()
-    assert cluster.json("verify", job)["copies_bad"] == 0
+    assert cluster.copies_not_good(job) == 0
     assert cluster.json("audit", job)["ok"]

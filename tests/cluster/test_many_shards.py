@@ -15,6 +15,7 @@ def test_verify_checks_many_shards_with_each_request(cluster, name, compressed, 
     cluster.run("dataset", "add", name, "-", input=b"".join(records))
     result = cluster.json("verify", cluster.shuffle(name, "--seed=1", "--shards", shards))
     assert (result["records"], result["copies_bad"]) == (len(records), 0)
+    assert result["copies_unchecked"] == 0
 
 
 def test_a_teams_large_exports_take_turns_at_a_coordinators_memory(start_cluster, tmp_path):

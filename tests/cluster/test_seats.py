@@ -13,9 +13,9 @@ CORES = 2
 
 
 def working(cluster):
-    """The names of the workers that have made runs."""
+    """The names of the workers that have run tasks."""
     workers = json.loads(cluster.request("GET", "/v1/workers").body)["workers"]
-    return [worker["name"] for worker in workers if worker["bytes_spilled"] > 0]
+    return [worker["name"] for worker in workers if worker["task_seconds_per_byte"] > 0]
 
 
 def test_a_few_workers_give_the_right_order_also_when_one_is_killed(start_cluster, tmp_path):

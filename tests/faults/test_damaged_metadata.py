@@ -63,7 +63,7 @@ def test_a_bit_at_a_random_place_changes_nothing(start_cluster, tmp_path, seed):
     wait_until(lambda: cluster.up() or rejoins(cluster, damaged) > before, "it is replaced")
 
     assert lasting_entries(cluster).keys() == entries.keys()
-    assert cluster.json("verify", epoch.job)["copies_bad"] == 0
+    assert cluster.copies_not_good(epoch.job) == 0
     assert cluster.run("cat", epoch.job) == b"".join(epoch.shards)
     assert len(cluster.run("cat", cluster.shuffle("data", "--seed=2")).splitlines()) == 3000
 

@@ -47,7 +47,7 @@ def test_workers_on_one_file_system_share_it(cluster):
     cluster.flags.append("--workers=3")
     cluster.up()
     cluster.load("data", 10)
-    assert "can never fit" in cluster.fail("submit", "data", "--seed", 1)
+    assert cluster.code("submit", "data", "--seed", 1) == "never_fits"
 
 
 def test_workers_leave_room_for_etcd_on_its_disk(cluster):
@@ -170,15 +170,24 @@ def test_healing_leaves_room_to_rebuild_lost_segments(cluster):
     for seed, job in enumerate(jobs):
         same = cluster.run("cat", job) == b"".join(reference.shuffle(records, seed))
         assert same
-    wait_until(lambda: b"datasets lack" in cluster.attempt("health").stdout, "copies find no room")
+    cluster.await_problem("copies_missing")
 
 
 def test_an_epoch_commits_only_once_it_survives_two_losses(cluster):
-    def fewest_copies(pattern):
+    def copies(pattern):
         found = cluster.shell(
             f"find {cluster.folder}/worker-*/blobs -name '{pattern}' -printf '%f '"
         )
-        return min(collections.Counter(found.split()).values())
+        return collections.Counter(found.decode().split())
+
+    def all_cells_have_three_copies():
+        """Segments that were made in vain may still lie on the disks, with fewer copies."""
+        covered = collections.defaultdict(set)
+        for name, count in copies("s-*").items():
+            cells, begin, end = map(int, name.split("-")[1:])
+            if count == 3:
+                covered[cells].update(range(begin, end))
+        return any(len(some) == cells for cells, some in covered.items())
 
     def waits_in_line():
         status = cluster.json("status", job)
@@ -199,7 +208,7 @@ def test_an_epoch_commits_only_once_it_survives_two_losses(cluster):
 
     cluster.shell(f"mount -o remount,size=60m {replaced.dir}")
     cluster.run("wait", job)
-    assert max(fewest_copies("s-*"), fewest_copies("block-0*")) == 3
+    assert all_cells_have_three_copies() or min(copies("block-0*").values()) == 3
     same = cluster.run("cat", job) == b"".join(reference.shuffle(records, 1))
     assert same
 

@@ -50,9 +50,9 @@ def wait_until_whole(cluster, job, workers, blocks):
         if any(counts[block] < 3 for block in blocks):
             return False
         result = cluster.json("verify", job)
-        return not result["copies_bad"] and result["copies_good"] >= 2 * len(
-            segments_of(cluster, job)
-        )
+        if result["copies_bad"] or result["copies_unchecked"]:
+            return False
+        return result["copies_good"] >= 2 * len(segments_of(cluster, job))
 
     assert blocks
     wait_until(whole, "the copies are restored")

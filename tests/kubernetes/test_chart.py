@@ -49,11 +49,23 @@ def test_by_default_it_has_tls_budgets_and_one_pod_of_a_kind_on_a_node():
 
 
 def test_it_takes_the_users_secrets_and_leaves_a_pools_size_to_an_autoscaler():
-    objects = render("existingSecret=a", "tls.existingSecret=b", "spot.replicas=null")
+    objects = render("existingSecret=a", "tls.existingSecret=b", "spot.replicas=auto")
     assert "Secret" not in {kind for kind, _ in objects}
     volumes = pod_of(objects, "spot")["volumes"]
     assert {each["secret"]["secretName"] for each in volumes if "secret" in each} == {"a", "b"}
     assert "replicas" not in objects["StatefulSet", "my-spot"]["spec"]
+
+
+def test_prometheus_scrapes_the_metadata_hosts_with_the_given_token():
+    assert ("PodMonitor", "my") not in render()
+    objects = render("monitoring.tokenSecret=watch", "monitoring.labels.release=p")
+    monitor, hosts = objects["PodMonitor", "my"], objects["StatefulSet", "my-meta"]
+    assert monitor["metadata"]["labels"]["release"] == "p"
+    assert monitor["spec"]["selector"] == hosts["spec"]["selector"]
+    (endpoint,) = monitor["spec"]["podMetricsEndpoints"]
+    assert endpoint["port"] == pod_of(objects, "meta")["containers"][0]["ports"][0]["name"]
+    assert endpoint["authorization"] == {"credentials": {"name": "watch", "key": "token"}}
+    assert endpoint["tlsConfig"]["ca"]["secret"]["name"] == "my-tls"
 
 
 @pytest.mark.parametrize(
@@ -79,3 +91,15 @@ def test_a_workers_probe_can_pass(settings, path, scheme):
 def test_bad_values_are_refused(setting, named):
     result = helm("template my", "image=i", setting)
     assert (result.returncode, named in result.stderr) == (1, True), result.stderr
+
+
+def test_each_of_a_workers_disks_is_a_volume_and_a_dir():
+    for disks, folders in (1, ["/data/eshuf"]), (3, ["/data", "/data1", "/data2"]):
+        objects = render(f"workers.disks={disks}")
+        container = pod_of(objects, "workers")["containers"][0]
+        dirs = [flag for flag in container["args"] if flag.startswith("--dir=")]
+        assert dirs == [f"--dir={folder}" for folder in folders]
+        mounts = {mount["name"]: mount["mountPath"] for mount in container["volumeMounts"]}
+        claims = objects["StatefulSet", "my-workers"]["spec"]["volumeClaimTemplates"]
+        claimed = [mounts[claim["metadata"]["name"]] for claim in claims]
+        assert claimed == [folder.removesuffix("/eshuf") for folder in folders]

@@ -209,6 +209,21 @@ def test_spot_workers_drain_when_they_all_get_notice(release):
         release.helm("spot.replicas=0")
 
 
+def test_upgrades_keep_the_size_that_an_autoscaler_gave_a_pool(release):
+    def size():
+        return release.node.get("statefulset", "eshuf-spot")["spec"]["replicas"]
+
+    release.helm("spot.replicas=2")
+    release.helm("spot.replicas=auto")
+    assert size() == 2
+    for replicas in 3, 0:
+        release.node.run("kubectl", "scale", "statefulset", "eshuf-spot", "--replicas", replicas)
+        release.helm()
+        assert size() == replicas
+    release.helm("spot.replicas=0")
+    release.await_health()
+
+
 def test_every_disk_can_be_replaced(release):
     with release.under_load():
         for pod in release.node.get("pods")["items"]:

@@ -7,7 +7,6 @@ import re
 import pytest
 import yaml
 from format_files import tar
-from open_bugs import open_bug, the_bug
 
 from harness import new_name, write_records
 
@@ -51,6 +50,9 @@ CASES = [
     ("lost-partitions", both_labels("deep/a.json.gz", gzip.compress(JSON)), 4),
     ("lost-partitions", both_labels("a.jsonl", b'{"text": "}", "meta": {"label": 1}}\n'), 2),
     ("lost-partitions", both_labels("a.csv", CSV), 4),
+    ("lost-partitions", both_labels("000000_0", b"1\x01one\n2\x01two\n"), 4),
+    ("lost-partitions", both_labels("20240101_0a1b.gz", gzip.compress(JSON)), 4),
+    ("lost-partitions", both_labels("part-00000-0a1b.c000.txt", b"one\ntwo\n"), 4),
     (
         "lost-partitions",
         {"n=1/a.tsv": b"1\t2\n", "n=__HIVE_DEFAULT_PARTITION__/a.tsv": b"3\t4\n"},
@@ -112,18 +114,16 @@ def test_partitions_that_are_added_as_parts_keep_their_rule(cluster, name, table
         assert b"Already have" in cluster.run(*command)
 
 
-@open_bug("a file without an extension is taken for plain lines, which have no columns")
-def test_partitions_of_text_without_an_extension_are_refused(eshuf, table, tmp_path):
-    folder = table(both_labels("000000_0", b"1\x01one\n2\x01two\n"))
-    answer = eshuf.attempt("shuffle", folder, "-o", tmp_path / "out")
-    with the_bug():
-        assert "--allow lost-partitions" in answer.stderr
-
-
 def test_a_column_in_the_header_of_tsv_is_not_called_lost(eshuf, table, shuffle, tmp_path):
     folder = table(both_labels("a.tsv", b"id\tlabel\n1\tpos\n2\tneg\n"))
     assert "--format tsv" in eshuf.fail("shuffle", folder, "-o", tmp_path / "out")
     assert shuffle(folder, "--format=tsv")["records"] == 4
+
+
+def test_a_column_in_the_header_of_a_file_without_an_extension_is_not_called_lost(table, shuffle):
+    folder = table(both_labels("000000_0", b"id,label\n1,pos\n2,neg\n"))
+    assert shuffle(folder, "--format=csv")["records"] == 4
+    assert shuffle(folder, "--format=lines")["records"] == 6
 
 
 def test_tokens_may_have_the_name_of_a_note(eshuf, table, shuffle, tmp_path):
@@ -151,6 +151,7 @@ def test_naming_the_format_of_a_table_does_not_drop_its_partitions(eshuf, table,
     [
         both_labels("a.csv", b'id,"Label"\r\n1,pos\r\n2,neg\r\n'),
         both_labels("a.jsonl", b'{"text": "one"}\n{"text": "two", "label" : "pos"}\n'),
+        both_labels("000000_0", b'{"label": "pos"}\n{"label": "neg"}\n'),
         both_labels("a.txt", b"one\ntwo\n"),
     ],
 )

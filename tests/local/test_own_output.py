@@ -162,11 +162,21 @@ def test_a_folder_with_the_manifests_old_name_opens(cluster, name, tmp_path):
     assert {path: path.read_bytes() for path in out.iterdir()} == files
 
 
-@pytest.mark.xfail(
-    strict=True, reason="DuckDB looks for *.json in a folder, and finds the manifest"
-)
-def test_duckdb_reads_a_folder_of_json_lines(eshuf, tmp_path):
+@pytest.mark.parametrize("flags", [[], ["--compress=zstd"]])
+def test_duckdb_never_takes_the_manifest_for_json_lines(cluster, name, tmp_path, flags):
     duckdb = pytest.importorskip("duckdb")
     source = write_records(tmp_path / "a.jsonl", [b'{"a": 1}\n'] * 9)
-    eshuf.run("shuffle", source, "-o", tmp_path / "out")
-    assert len(duckdb.read_json(str(tmp_path / "out")).fetchall()) == 9
+    cluster.run("dataset", "add", name, source)
+    job = cluster.shuffle(name, "--seed=1", "--shards=2")
+    (tmp_path / "existing").mkdir()
+    for folder, command in {
+        "new": ["shuffle", source, "-o"],
+        "existing": ["shuffle", source, "-o"],
+        "got": ["get", job, "-o"],
+        "exported": ["export", job],
+    }.items():
+        cluster.run(*command, out := tmp_path / folder, *flags)
+        with pytest.raises(duckdb.Error, match="give-duckdb-the-shards-not-the-folder"):
+            duckdb.read_json(str(out)).fetchall()
+        assert duckdb.read_json(f"{out}/shard-*").fetchall() == [(1,)] * 9
+        assert cluster.json("shuffle", out, "-o", f"{out}-again")["records"] == 9

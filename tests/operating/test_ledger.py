@@ -139,7 +139,7 @@ def test_a_load_that_fits_outlasts_a_killed_one_of_its_part(start_cluster, coord
         send(load, noise(30))
         wait_until(lambda: stored_bytes(team) > 0, "the load counts")
         with begin(-1) as killed:
-            send(killed, noise(150))
+            send(killed, noise(140))  # A block that a stall has it send twice counts twice.
             wait_until(lambda: stored_bytes(team) > 105e6, "the other counts")
             killed.kill()
         time.sleep(6)  # Nothing shows a renewal that changes nothing.
@@ -147,3 +147,27 @@ def test_a_load_that_fits_outlasts_a_killed_one_of_its_part(start_cluster, coord
         team.run(*add, "--part=0/2", input=noise(90))
         refusal = load.communicate()[1]
     assert load.returncode == 0, refusal
+
+
+def test_a_lower_quota_ends_a_load_that_sends_nothing_more(start_cluster):
+    cluster, team = start(start_cluster, "1GB")
+    with team.start(*ADD, stdin=subprocess.PIPE) as load:
+        send(load, megabytes(30))
+        wait_until(lambda: stored_bytes(team) > 20e6, "the load counts")
+        cluster.run("team", "set", "a", "--max-stored=10MB")
+        wait_until(lambda: stored_bytes(team) == 0, "the load has given up")
+        assert b"quota" in load.communicate()[1]
+
+
+def test_an_idle_load_loses_its_room_to_an_earlier_one_that_still_sends(start_cluster):
+    _, team = start(start_cluster, "50MB")
+    with team.start(*ADD, "--part=1/2", stdin=subprocess.PIPE) as later:
+        send(later, megabytes(30))
+        wait_until(lambda: stored_bytes(team) > 25e6, "the later load counts")
+        with team.start(*ADD, "--part=0/2", stdin=subprocess.PIPE) as earlier:
+            send(earlier, megabytes(45))
+            wait_until(lambda: 40e6 < stored_bytes(team) < 50e6, "only the earlier load counts")
+            refusal = earlier.communicate()[1]
+        assert earlier.returncode == 0, refusal
+        assert b"quota" in later.communicate()[1]
+    assert stored_bytes(team) == 45e6

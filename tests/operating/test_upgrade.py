@@ -145,7 +145,7 @@ def test_running_nodes_are_replaced_one_by_one(release, make_nodes, tmp_path):
     nodes.await_workers(5)
     old.run("dataset", "add", "data", "-", input=b"".join(records))
     jobs = {"first": old.json("submit", "data", "--seed=first", "--wait")["job"]}
-    assert "versions differ" in new.fail("jobs", "--state=failed")
+    assert new.code("jobs", "--state=failed") == "versions_differ"
     assert "versions differ" in new.fail("cat", jobs["first"])
     assert read_in_python(ROOT, nodes, 1) == b"".join(reference.shuffle(records, "1"))
 
@@ -162,7 +162,7 @@ def test_running_nodes_are_replaced_one_by_one(release, make_nodes, tmp_path):
     for seed, job in jobs.items():
         new.run("wait", job, "--all-copies")
         assert new.run("cat", job) == b"".join(reference.shuffle(records, seed))
-        assert new.json("verify", job)["copies_bad"] == 0
+        assert new.copies_not_good(job) == 0
     wait_until(lambda: new.attempt("health").returncode == 0, "the cluster is healthy")
     assert "versions differ" in (tmp_path / "n4.log").read_text()
     assert "versions differ" in old.fail("cat", jobs["first"])

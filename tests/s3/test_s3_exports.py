@@ -263,7 +263,7 @@ def test_an_export_gives_up_although_some_worker_is_always_trying(
 ):
     for variable, value in (KEYS | {"AWS_MAX_ATTEMPTS": "1"}).items():
         monkeypatch.setenv(variable, value)
-    cluster, uploads = start_cluster(workers=2), []
+    cluster, uploads = start_cluster(workers=2, environment={"ESHUF_TEST_OUTAGE_PERCENT": "25"}), []
     job = add_job(cluster, tmp_path, lines(50), shards=2)
 
     def fail_once_the_next_has_begun(request):

@@ -4,6 +4,7 @@ import os
 import re
 import signal
 import threading
+import time
 import uuid
 import zlib
 
@@ -202,13 +203,38 @@ def test_a_small_object_is_asked_for_whole(eshuf, proxy, bucket, tmp_path):
 def test_output_never_overwrites_and_a_failed_run_leaves_nothing(eshuf, proxy, bucket, tmp_path):
     path = write_records(tmp_path / "a.txt", lines(20_000))
     bucket.put("taken/shard-00000.txt", b"mine\n")
-    assert "not empty" in eshuf.fail("shuffle", path, "-o", bucket.url("taken"))
+    assert eshuf.code("shuffle", path, "-o", bucket.url("taken")) == "output_not_empty"
     proxy.meddle = lambda request: "deny" if "partNumber=2" in request.path else None
     assert "AccessDenied" in eshuf.fail("shuffle", path, "-o", bucket.url("out"), "--shards=1")
     proxy.meddle = lambda request: "deny" if "shard-00003" in request.path else None
     eshuf.fail("shuffle", path, "-o", bucket.url("out"), "--shards=4")
     assert bucket.list_keys() == ["taken/shard-00000.txt"]
     assert not bucket.unfinished_uploads("out/shard-00000.txt")
+
+
+def test_the_abort_of_a_failed_upload_waits_for_its_parts(eshuf, proxy, bucket, tmp_path):
+    path = write_records(tmp_path / "a.txt", lines(20_000))
+    last_arrived, aborted, overtaken = threading.Event(), threading.Event(), []
+
+    def meddle(request):
+        if request.command == "DELETE" and "uploadId" in request.path:
+            aborted.set()
+        elif "partNumber=1&" in request.path:
+            hold(proxy, last_arrived.is_set)
+            return "deny"
+        elif "partNumber=3&" in request.path:
+            last_arrived.set()
+            end = time.monotonic() + 1
+            hold(proxy, lambda: time.monotonic() > end)
+            overtaken.append(aborted.is_set() and time.monotonic() < earliest_cut)
+        return None
+
+    earliest_cut = time.monotonic() + 10  # A part that gets no answer for so long is cut off.
+    proxy.meddle = meddle
+    error = eshuf.fail("shuffle", path, "-o", bucket.url("out"), "--shards=1", "--memory=256MB")
+    assert "AccessDenied" in error
+    wait_until(lambda: overtaken and aborted.is_set(), "the part and the abort have both arrived")
+    assert not any(overtaken)
 
 
 def test_a_second_writer_is_refused_and_an_interrupt_cleans_up(eshuf, proxy, bucket, tmp_path):

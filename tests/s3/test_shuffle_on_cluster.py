@@ -2,13 +2,17 @@
 
 import gzip
 import os
+import signal
+import tempfile
+from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+from open_bugs import open_bug, the_bug
 from s3_objects import lines
 from s3_server import KEYS
 
-from harness import Team, assert_output, wait_until, write_records
+from harness import PATIENCE_S, Team, assert_output, wait_until, write_records
 
 RECORDS = lines(3000)
 
@@ -120,10 +124,10 @@ def test_a_second_run_takes_nothing_of_other_flags_or_inputs(s3_cluster, proxy, 
     put_input(bucket)
     fail_at_the_export(s3_cluster, proxy, bucket, "--seed=1")
     for flags in (["--seed=2"], [], ["--seed=1", "--repeat=2"], ["--seed=1", "--compress=zstd"]):
-        assert "not empty" in s3_cluster.fail(*command(bucket, *flags))
+        assert s3_cluster.code(*command(bucket, *flags)) == "output_not_empty"
     changed = [b"another\n", *RECORDS[1:]]
     put_input(bucket, changed)
-    assert "not empty" in s3_cluster.fail(*command(bucket, "--seed=1"))
+    assert s3_cluster.code(*command(bucket, "--seed=1")) == "output_not_empty"
     for key in bucket.list_keys():
         if key.startswith("out/"):
             bucket.server.call("DELETE", f"/{bucket.name}/{key}")
@@ -161,16 +165,80 @@ def test_it_outlives_a_kill_and_the_loss_of_all_data(s3_cluster, proxy, bucket, 
     assert not holdings(s3_cluster)
 
 
+def test_a_run_that_another_has_overtaken_says_so(s3_cluster, proxy, bucket, tmp_path):
+    put_input(bucket)
+    fail_at_the_export(s3_cluster, proxy, bucket, "--seed=1")
+    proxy.meddle = lambda request: "throttle" if "prefix=in" in request.path else None
+    with s3_cluster.start(*command(bucket, "--seed=1")) as slow:
+        try:
+            # It lists its input only after it has found the first run's dataset and job.
+            wait_until(lambda: any(fault == "throttle" for *_, fault in proxy.requests), "it lists")
+            slow.send_signal(signal.SIGSTOP)
+            proxy.meddle = lambda request: None
+            s3_cluster.run(*command(bucket, "--seed=1"))
+            slow.send_signal(signal.SIGCONT)
+            errors = slow.communicate(timeout=PATIENCE_S)[1]
+        finally:
+            slow.kill()
+    assert slow.returncode == 1
+    assert b"another `shuffle --cluster`" in errors
+    s3_cluster.run(*command(bucket, "--seed=1"))
+    assert_output(bucket.download("out/", tmp_path / "out"), RECORDS, 1, shard_count=8)
+    assert not holdings(s3_cluster)
+
+
+@open_bug("an export's claim follows from the manifest, which does not tell Parquet's compression")
+def test_two_runs_do_not_mix_parquet_compressions(s3_cluster, proxy, bucket, tmp_path):
+    pq.write_table(pa.table({"x": range(500)}), tmp_path / "t.parquet")
+    bucket.put("in/t.parquet", (tmp_path / "t.parquet").read_bytes())
+
+    def compressions():
+        folder = bucket.download("out/shard-", Path(tempfile.mkdtemp(dir=tmp_path)) / "out")
+        shards = folder.glob("*.parquet")
+        return {pq.read_metadata(shard).row_group(0).column(0).compression for shard in shards}
+
+    def write_some_shards():
+        fail_at_the_export(s3_cluster, proxy, bucket, "--seed=1", "--compress=zstd")
+        return compressions() == {"ZSTD"}
+
+    wait_until(write_some_shards, "the first run has written a shard")
+    s3_cluster.attempt(*command(bucket, "--seed=1"))  # A refusal would be right.
+    found = compressions()
+    with the_bug():
+        assert len(found) == 1
+
+
 def test_refusals_leave_nothing_and_a_finished_output_stays(s3_cluster, bucket, tmp_path):
     put_input(bucket)
     assert "max-repeat" in s3_cluster.fail(*command(bucket, "--weights=1", "--records=900000"))
     for _ in range(2):
         s3_cluster.run(*command(bucket, "--seed=1"))
     for flags in (["--seed=2"], [], ["--seed=1", "--repeat=2"]):
-        assert "never overwritten" in s3_cluster.fail(*command(bucket, *flags))
+        assert s3_cluster.code(*command(bucket, *flags)) == "output_not_empty"
     assert_output(bucket.download("out/", tmp_path / "out"), RECORDS, 1, shard_count=8)
     bucket.put("in/3.txt.gz", gzip.compress(b"".join(RECORDS))[:-20])
     for output, cause in (("in", "not empty"), ("other", "3.txt.gz")):
         shuffle = ["shuffle", bucket.url("in/"), "-o", bucket.url(output), "--cluster"]
         assert cause in s3_cluster.fail(*shuffle)
+    assert not holdings(s3_cluster)
+
+
+def test_a_refused_second_run_leaves_only_what_the_first_has_left(s3_cluster, proxy, bucket):
+    put_input(bucket)
+    proxy.meddle = lambda request: "deny" if request.command == "PUT" else None
+    assert "AccessDenied" in s3_cluster.fail(*command(bucket, "--seed=1"))
+    proxy.meddle = lambda request: None
+    too_many = command(bucket, "--weights=1", "--records=900000")
+    first = s3_cluster.json("dataset", "list")["datasets"]
+    assert "max-repeat" in s3_cluster.fail(*too_many)
+    assert s3_cluster.json("dataset", "list")["datasets"] == first
+    put_input(bucket, RECORDS[::-1])
+    assert "max-repeat" in s3_cluster.fail(*too_many)
+    assert not holdings(s3_cluster)
+
+
+def test_a_run_that_meets_another_unfinished_export_leaves_nothing(s3_cluster, bucket):
+    put_input(bucket)
+    bucket.put("out/.eshuf-export-1/claim-of-another", b"")
+    assert "another unfinished export" in s3_cluster.fail(*command(bucket, "--seed=1"))
     assert not holdings(s3_cluster)

@@ -125,9 +125,10 @@ class Lab:
         first: dict[tuple[str, str], Path] = {}
         for path in self._args.dir.glob("*/worker-*/blobs/*/block-[0-9]*"):
             other = first.setdefault((path.parent.name, path.name), path)
-            if not path.samefile(other):
-                (link := self._args.dir / "link").hardlink_to(other)
-                link.replace(path)
+            with suppress(FileNotFoundError):  # A worker may delete a surplus copy meanwhile.
+                if not path.samefile(other):
+                    (link := self._args.dir / "link").hardlink_to(other)
+                    link.replace(path)
 
     def kill_driver(self) -> None:
         """The coordinator that drives the running job, if one still runs. Its node restarts it."""

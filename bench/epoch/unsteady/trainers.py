@@ -2,13 +2,18 @@
 
 import argparse
 import random
+import re
+import sys
 import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from typing import Any
 
 import eshuf
+import eshuf.net.api
+import eshuf.read.cluster_epoch
 from bench.common.report import Figures
 from bench.common.workload import Workload
 from bench.epoch.cluster import Cluster
@@ -19,6 +24,26 @@ RECORDS_FOR_EACH_WORKER = 10_000
 RANKS, RANK_RECORDS = 64, 16
 STEP_RECORDS = RANKS * RANK_RECORDS
 STEP_SECONDS, STEPS = 0.05, 4
+SLOW_SECONDS = 0.5
+
+
+def log_slow_requests() -> None:
+    """Says which requests the slowest batches waited for."""
+    modules: list[Any] = [eshuf.net.api, eshuf.read.cluster_epoch]
+    request = modules[0].request
+
+    def timed(url: str, *arguments: object) -> object:
+        began, outcome = time.monotonic(), "failed"
+        try:
+            outcome = (answer := request(url, *arguments)).status
+            return answer
+        finally:
+            if (seconds := time.monotonic() - began) > SLOW_SECONDS:
+                what = re.sub(r"/signed/[^/]*|\?.*", "", url)
+                print(f"{time.strftime('%T')} {seconds:.2f} s {outcome} {what}", file=sys.stderr)
+
+    for module in modules:
+        module.request = timed
 
 
 class Trainers:
@@ -35,6 +60,7 @@ class Trainers:
         self._records = [line + b"\n" for line in team.call("cat", self._job).split(b"\n")[:-1]]
         self._address, self._count = (team.environment["ESHUF_URL"], token), args.trainers
         self._waits: dict[str, list[float]] = {"first": [], "later": []}
+        log_slow_requests()
 
     def _resume(self) -> None:
         step = random.randrange(len(self._records) // STEP_RECORDS - STEPS)

@@ -1,6 +1,6 @@
 # docs/kubernetes.md is the manual of this chart.
 
-# Made from packaging/Dockerfile, such as registry.example.com/eshuf:0.5.0.
+# Made from packaging/Dockerfile, such as registry.example.com/eshuf:0.6.0.
 image: ""
 imagePullPolicy: IfNotPresent
 imagePullSecrets: []
@@ -14,6 +14,12 @@ tls:
   # A Secret of yours with `ca.crt`, `tls.crt` and `tls.key`, for *.RELEASE.NAMESPACE.svc.DOMAIN.
   # Without one, the chart makes an authority and a certificate for ten years.
   existingSecret: ""
+
+monitoring:
+  # A Secret with a monitor's token under `token`. With one, the chart adds a PodMonitor.
+  tokenSecret: ""
+  # For the PodMonitor, if your Prometheus selects by labels.
+  labels: {}
 
 clusterDomain: cluster.local
 
@@ -43,9 +49,11 @@ meta:
 
 # Workers that keep their volumes.
 workers:
-  # Null leaves the number to an autoscaler.
+  # `auto` leaves the number to an autoscaler.
   replicas: 4
   memory: 8GB
+  # Volumes for each pod, of `storage` each. Kubernetes cannot change their number later.
+  disks: 1
   storage: 500Gi
   storageClassName: ""
   # How long a pod may be away for a restart before others replace its copies.

@@ -30,6 +30,7 @@ _ANSWER_SECONDS = 5
 class JobOptions(TypedDict, total=False):
     shards: int
     run: str
+    priority: int
     keep_last: int
     expire_after_seconds: int
     spare: bool
@@ -89,7 +90,8 @@ class Job:
                 return
             if status["state"] in ("failed", "cancelled"):
                 cause = status.get("error") or "someone asked for that"
-                raise RefusedError(f"job {self.name} is {status['state']}: {cause}")
+                code = "job_failed" if status["state"] == "failed" else "job_cancelled"
+                raise RefusedError(f"job {self.name} is {status['state']}: {cause}", code=code)
             if deadline - time.monotonic() < 0.5:
                 phase = "short of copies" if committed else status["phase"]
                 raise TimeoutError(f"job {self.name} is still {phase}")

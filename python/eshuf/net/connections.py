@@ -10,13 +10,14 @@ import select
 import socket
 import ssl
 import struct
+import sys
 import threading
 import time
 import urllib.parse
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
-from eshuf.errors import UnavailableError
+from eshuf.errors import EshufError, UnavailableError
 
 _IDLE_MAX = 128  # A process may have as few as 1,024 descriptors.
 _IDLE_SECONDS = 50.0  # Servers wait for 60.
@@ -33,6 +34,13 @@ class Answer(NamedTuple):
             return f"{json.loads(self.body)['error']} (HTTP {self.status})"
         except (ValueError, KeyError, TypeError):
             return f"HTTP {self.status}"
+
+    def error(self, error_type: type[EshufError]) -> EshufError:
+        try:
+            code = str(json.loads(self.body)["code"])
+        except (ValueError, KeyError, TypeError):
+            code = None
+        return error_type(self.describe(), code=code)
 
 
 class UnheardError(UnavailableError):
@@ -112,15 +120,20 @@ def request(
     headers: Mapping[str, str],
     body: bytes | None = None,
     method: str = "GET",
+    reach_seconds: float = 0,
 ) -> Answer:
-    """Raises UnavailableError."""
+    """Raises UnavailableError. With `reach_seconds`, it does so once the server's machine has
+    acknowledged nothing for that long. A server that is only busy has its whole timeout."""
     parts = urllib.parse.urlsplit(url)
     server, target = (parts.scheme, parts.netloc), parts._replace(scheme="", netloc="").geturl()
     while True:
         kept = _pool.take(server)
-        connection = kept or _connect(*server, timeout_seconds)
+        connection = kept or _connect(*server, timeout_seconds, reach_seconds)
         try:
             connection.sock.settimeout(timeout_seconds)
+            if sys.platform == "linux":
+                limit = socket.TCP_USER_TIMEOUT, round(1000 * reach_seconds)
+                connection.sock.setsockopt(socket.IPPROTO_TCP, *limit)
             connection.request(method, target, body, headers)
             response = connection.getresponse()
             answer = Answer(response.status, response.headers, response.read())
@@ -146,18 +159,22 @@ def accepts_connections(url: str, timeout_seconds: float) -> bool:
     return True
 
 
-def _connect(scheme: str, address: str, timeout_seconds: float) -> http.client.HTTPConnection:
+def _connect(
+    scheme: str, address: str, timeout_seconds: float, reach_seconds: float
+) -> http.client.HTTPConnection:
     connection: http.client.HTTPConnection
     try:
         if scheme == "https":
             trust = _trust(ssl.get_default_verify_paths(), time.monotonic() // _TRUST_SECONDS)
-            connection = http.client.HTTPSConnection(
-                address, timeout=timeout_seconds, context=trust
-            )
+            connection = http.client.HTTPSConnection(address, context=trust)
         else:
-            connection = http.client.HTTPConnection(address, timeout=timeout_seconds)
-        connection.connect()
-        if scheme != "https":
+            connection = http.client.HTTPConnection(address)
+        connection.timeout = reach_seconds or timeout_seconds
+        http.client.HTTPConnection.connect(connection)
+        if scheme == "https":  # The handshake waits for the server, and not just for its machine.
+            connection.sock.settimeout(timeout_seconds)
+            connection.sock = trust.wrap_socket(connection.sock, server_hostname=connection.host)
+        else:
             connection.sock = _PlainSocket(fileno=connection.sock.detach())
             connection.sock.setblocking(True)
     except (OSError, http.client.HTTPException) as error:

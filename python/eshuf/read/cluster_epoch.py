@@ -38,6 +38,7 @@ _LISTED_FIRST = 4
 _LISTED_MAX = 256
 _REQUESTS_AHEAD = 3
 _SILENCE_SECONDS = 2.0  # Of a server, while there is another to try.
+_REACH_SECONDS = 0.5  # The same for its machine, whose kernel answers however busy the server is.
 _SOLE_SILENCE_SECONDS = 10.0
 _RELAY_SILENCE_SECONDS = 30.0  # It may stand in line at holders, and meet silent ones.
 _OVERDUE_SECONDS = 1.0
@@ -125,7 +126,7 @@ class ClusterEpoch(SummarisedEpoch):
         self._api, self._job_path = api, job_path
         self._reshuffle = reshuffle
         self._avoid_until: dict[str, float] = {}
-        self._failed_at = self._asked_at = self._unrelayed_until = -math.inf
+        self._failed_at = self._asked_at = self._unrelayed_until = self._slow_at = -math.inf
 
     def read(self, runs: Runs) -> Iterator[bytes]:
         reads = self._windows(runs, may_relay=not self._view.options)
@@ -219,8 +220,11 @@ class ClusterEpoch(SummarisedEpoch):
             return [self._read_relayed(*bundle)]
         if holder is not None:
             with contextlib.suppress(UnavailableError):
-                timeout = _SILENCE_SECONDS if _have_spares(bundle) else _SOLE_SILENCE_SECONDS
-                return self._fetch(holder, bundle, timeout)
+                if _have_spares(bundle):
+                    # Where answers are slow, long queues may hold up acknowledgements too.
+                    is_quick = time.monotonic() > self._slow_at + _DOUBT_SECONDS
+                    return self._fetch(holder, bundle, _SILENCE_SECONDS, _REACH_SECONDS * is_quick)
+                return self._fetch(holder, bundle, _SOLE_SILENCE_SECONDS)
         return [self._read_spare(stretch, holder) for stretch in bundle]
 
     def _read_relayed(self, stretch: Stretch) -> Iterator[bytes]:
@@ -260,12 +264,18 @@ class ClusterEpoch(SummarisedEpoch):
                     failure = error
         raise patience.give_up(f"no good copy of the records from {runs.begin}: {failure}")
 
-    def _fetch(self, holder: str, bundle: list[Stretch], timeout: float) -> list[Iterator[bytes]]:
+    def _fetch(
+        self, holder: str, bundle: list[Stretch], timeout: float, reach_seconds: float = 0
+    ) -> list[Iterator[bytes]]:
         """The records of each stretch. After a failure, other holders are preferred for a while."""
         path, query = bundle[0].path, query_for([x.runs for x in bundle], bundle[0].band)
         try:
-            send = partial(_download, holder, f"{path}?{query}{self._view.options}", timeout)
+            target = f"{path}?{query}{self._view.options}"
+            send = partial(_download, holder, target, timeout, reach_seconds)
+            began = time.monotonic()
             body = self._while_listed(holder, min(bundle, key=lambda x: len(x.holders)), send)
+            if (now := time.monotonic()) - began > _REACH_SECONDS:
+                self._slow_at = now
             try:
                 return self._view.unpack(body, [len(stretch.runs) for stretch in bundle])
             except ValueError as error:
@@ -304,8 +314,8 @@ class ClusterEpoch(SummarisedEpoch):
         return stretch._replace(listed_at=listed_at)
 
 
-def _download(holder: str, path: str, timeout_seconds: float) -> bytes:
-    answer = request(holder + path, timeout_seconds, {})
+def _download(holder: str, path: str, timeout_seconds: float, reach_seconds: float) -> bytes:
+    answer = request(holder + path, timeout_seconds, {}, None, "GET", reach_seconds)
     if answer.status != 200:
         raise UnavailableError(f"{holder}: {answer.describe()}")
     if zlib.crc32(memoryview(answer.body)[:-4]).to_bytes(4, "little") != answer.body[-4:]:

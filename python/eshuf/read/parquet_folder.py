@@ -4,10 +4,10 @@ import bisect
 import io
 import struct
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from itertools import accumulate
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -15,10 +15,10 @@ import pyarrow.parquet as pq
 from eshuf.errors import CorruptError
 from eshuf.read.folder_epoch import INDEX, INDEX_HEADER, MARK, read_index_header
 from eshuf.read.parquet_epoch import ParquetEpoch, open_file
-from eshuf.read.parquet_pages import excerpt
+from eshuf.read.parquet_pages import Excerpt, excerpt
 from eshuf.read.prefetch import prefetched
 from eshuf.read.runs import Runs
-from eshuf.read.stores import Store
+from eshuf.read.stores import Store, opened
 
 _PART_HEAD = struct.Struct("<II")
 _GROUPS_AHEAD = 4  # More threads only wait for the interpreter.
@@ -42,6 +42,17 @@ class _Layout(NamedTuple):
             and not pa.types.is_dictionary(schema.field(field).type)
         }
         return cls(footer, schema, plain_fields)
+
+
+class _Block(NamedTuple):
+    name: str  # Of its shard.
+    begin: int
+    crc_before: int
+    end: int
+    crc: int
+
+    def has(self, size: int, crc: int) -> bool:
+        return (size, crc) == (self.end - self.begin, self.crc)
 
 
 class ParquetFolderEpoch(ParquetEpoch):
@@ -72,14 +83,22 @@ class ParquetFolderEpoch(ParquetEpoch):
 
     def _read_block(self, shard: int, block: int) -> tuple[int, bytes]:
         """Its offset and its bytes."""
-        begin, crc_before = MARK.unpack_from(self._marks[shard], block * MARK.size)
-        end, crc = MARK.unpack_from(self._marks[shard], (block + 1) * MARK.size)
-        name = self.shards[shard].name
-        possible = 0 < end - begin <= 2 * self.shards[shard].bytes + 2**30
-        content = self._store.read(name, begin, end) if possible else b""
-        if not possible or len(content) != end - begin or zlib.crc32(content, crc_before) != crc:
-            raise CorruptError.in_folder(self._place, f"{name} from byte {begin}")
-        return begin, content
+        place = self._block(shard, block)
+        content = self._store.read(place.name, place.begin, place.end)
+        if not place.has(len(content), zlib.crc32(content, place.crc_before)):
+            raise self._damaged(place)
+        return place.begin, content
+
+    def _block(self, shard: int, block: int) -> _Block:
+        before = MARK.unpack_from(self._marks[shard], block * MARK.size)
+        after = MARK.unpack_from(self._marks[shard], (block + 1) * MARK.size)
+        place = _Block(self.shards[shard].name, *before, *after)
+        if not 0 < place.end - place.begin <= 2 * self.shards[shard].bytes + 2**30:
+            raise self._damaged(place)
+        return place
+
+    def _damaged(self, block: _Block) -> CorruptError:
+        return CorruptError.in_folder(self._place, f"{block.name} from byte {block.begin}")
 
     def _reads(self, runs: Runs) -> Iterator[Callable[[], pa.Table]]:
         position = runs.next_from(runs.begin)
@@ -98,48 +117,79 @@ class ParquetFolderEpoch(ParquetEpoch):
             position = runs.next_from(first)
 
     def _read_group(self, shard: int, layout: _Layout, group: int, slices: list[slice]) -> pa.Table:
-        offset, content = self._read_block(shard, group)
         footer, schema, plain_fields = layout
         chunks = footer.row_group(group)
-        unwanted = 1 - sum(part.stop - part.start for part in slices) / chunks.num_rows
-        # Those that have whole pages between the slices.
-        sparse = {
-            leaf: field
-            for leaf, field in plain_fields.items()
-            if chunks.column(leaf).total_uncompressed_size * unwanted > _PAGE_BYTES * len(slices)
-        }
-        file = open_file(_FileWithOneBlock(offset, content), footer)
-        others = [leaf for leaf in range(chunks.num_columns) if leaf not in sparse]
-        table = file.reader.read_row_group(group, others, use_threads=False)
-        columns = _picked(table, slices).columns
-        for leaf, field in sparse.items():
-            chunk = chunks.column(leaf)
-            begin = chunk.dictionary_page_offset or chunk.data_page_offset
-            pages = memoryview(content)[begin - offset :][: chunk.total_compressed_size]
-            some = excerpt(pages, slices)
+        sparse = _sparse_chunks(chunks, plain_fields, slices)
+        try:
+            pieces, excerpts = self._read_pieces(self._block(shard, group), sparse, slices)
+        except ValueError:  # The whole block tells damage from pages of another kind.
+            pieces, excerpts = dict([self._read_block(shard, group)]), {}
+        others = [leaf for leaf in range(chunks.num_columns) if leaf not in excerpts]
+        reader = open_file(_FileOfPieces(pieces), footer).reader
+        columns = _picked(reader.read_row_group(group, others, use_threads=False), slices).columns
+        for leaf, some in excerpts.items():
             # With a buffer, pyarrow reads no further than its first batch takes it.
-            reader = open_file(_FileWithOneBlock(begin, some.pages), footer, len(some.pages)).reader
+            file = _FileOfPieces({sparse[leaf].start: some.pages})
+            reader = open_file(file, footer, len(some.pages)).reader
             count = some.slices[-1].stop
             rows = next(reader.iter_batches(count, [group], [leaf], use_threads=False))
-            columns.insert(field, _picked(pa.Table.from_batches([rows]), some.slices)[0])
+            picked = _picked(pa.Table.from_batches([rows]), some.slices)
+            columns.insert(plain_fields[leaf], picked[0])
         return pa.Table.from_arrays(columns, schema=schema)
+
+    def _read_pieces(
+        self, block: _Block, sparse: dict[int, range], slices: list[slice]
+    ) -> tuple[dict[int, bytes], dict[int, Excerpt]]:
+        """What lies between the sparse chunks, by its offset, and an excerpt of each of those.
+        Raises ValueError unless that is enough to check them."""
+        pieces, excerpts, begin, crc = {}, {}, block.begin, block.crc_before
+        with opened(self._store, block.name, block.begin, block.end) as read:
+            for leaf, chunk in sparse.items():
+                if not begin <= chunk.start < chunk.stop <= block.end:
+                    raise ValueError("a chunk lies outside its block")
+                pieces[begin] = read(begin, chunk.start)
+                excerpts[leaf] = excerpt(read, chunk, zlib.crc32(pieces[begin], crc), slices)
+                begin, crc = chunk.stop, excerpts[leaf].crc
+            pieces[begin] = rest = read(begin, block.end)
+        if not block.has(begin + len(rest) - block.begin, zlib.crc32(rest, crc)):
+            raise ValueError("the block's CRC differs")
+        return pieces, excerpts
+
+
+def _sparse_chunks(
+    chunks: pq.RowGroupMetaData, leaves: Iterable[int], slices: list[slice]
+) -> dict[int, range]:
+    """The bytes of those leaves' chunks that have whole pages between the slices."""
+    unwanted = 1 - sum(part.stop - part.start for part in slices) / chunks.num_rows
+    sparse = {}
+    for leaf in leaves:
+        chunk = chunks.column(leaf)
+        if chunk.total_uncompressed_size * unwanted > _PAGE_BYTES * len(slices):
+            begin = chunk.dictionary_page_offset or chunk.data_page_offset
+            sparse[leaf] = range(begin, begin + chunk.total_compressed_size)
+    return sparse
 
 
 def _picked(table: pa.Table, slices: list[slice]) -> pa.Table:
     return pa.concat_tables(table[part] for part in slices)
 
 
-class _FileWithOneBlock(io.BytesIO):
-    """Shows pyarrow some checked bytes at an offset, in a file that seems long enough."""
+class _FileOfPieces(io.BytesIO):
+    """Shows pyarrow checked bytes at ascending offsets, in a file that seems long enough."""
 
-    def __init__(self, offset: int, content: bytes) -> None:
-        super().__init__(content)
-        self._offset = offset
+    def __init__(self, pieces: dict[int, bytes]) -> None:
+        super().__init__()
+        self._pieces, self._offsets, self._position = pieces, list(pieces), 0
 
     def seek(self, position: int, whence: int = io.SEEK_SET) -> int:
-        origins = {io.SEEK_SET: 0, io.SEEK_CUR: self.tell(), io.SEEK_END: 1 << 60}
-        super().seek(max(0, origins[whence] + position - self._offset))
-        return self.tell()
+        self._position = position + (0, self._position, 1 << 60)[whence]
+        return self._position
 
     def tell(self) -> int:
-        return self._offset + super().tell()
+        return self._position
+
+    def read(self, size: int | None = None) -> Any:  # noqa: ANN401
+        offset = self._offsets[bisect.bisect_right(self._offsets, self._position) - 1]
+        found = memoryview(self._pieces[offset])[self._position - offset :][:size]
+        self._position += len(found)
+        return found

@@ -23,6 +23,11 @@ def records_crc(shards: Iterable[tuple[int, int, int]], trailer_bytes: int) -> i
     return total
 
 
+def joined_crc(first: int, second: int, second_bytes: int) -> int:
+    """The CRC-32 of two strings end to end, from those of each."""
+    return _followed(first, second_bytes) ^ second
+
+
 def _followed(remainder: int, zeros: int) -> int:
     pages, rest = divmod(zeros, len(_PAGE))
     remainder = zlib.crc32(_PAGE[:rest], remainder ^ _ONES) ^ _ONES

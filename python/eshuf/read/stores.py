@@ -9,13 +9,15 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, BinaryIO, ClassVar, Protocol
+from typing import Any, BinaryIO, ClassVar, Protocol, TypeAlias
 
 from eshuf.errors import RefusedError
 from eshuf.net.api import Patience
 from eshuf.read.s3_trouble import trouble_of
 
 _ROTATION_STEP_SECONDS = 30  # Three values change in two steps, one for each try of `read`.
+
+ReadRange: TypeAlias = Callable[[int, int], bytes]
 
 
 class Store(Protocol):
@@ -29,8 +31,28 @@ class Store(Protocol):
         """As `read`, for each begin and end."""
 
 
+@contextlib.contextmanager
+def opened(store: Store, name: str, begin: int, end: int) -> Iterator[ReadRange]:
+    """For reads within that range, of which each tells where the next one is. Only a disk answers
+    so many small reads quickly."""
+    if isinstance(store, DiskStore):
+        with store.open(name) as file:
+            yield lambda first, last: _read_at(file, first, last)
+    else:
+        whole = store.read(name, begin, end)
+        yield lambda first, last: whole[first - begin : last - begin]
+
+
+def _read_at(file: BinaryIO, begin: int, end: int) -> bytes:
+    content = os.pread(file.fileno(), end - begin, begin)
+    if len(content) == end - begin:
+        return content
+    file.seek(begin)
+    return file.read(end - begin)
+
+
 def read_across_gaps(
-    read: Callable[[int, int], bytes], ranges: Iterable[tuple[int, int]], gap_bytes: int
+    read: ReadRange, ranges: Iterable[tuple[int, int]], gap_bytes: int
 ) -> Iterator[bytes]:
     """The bytes of each range. They ascend, and neighbours share a read."""
     groups: list[list[tuple[int, int]]] = []
@@ -49,17 +71,16 @@ class DiskStore:
     gap_bytes: ClassVar[int] = 0
 
     def read(self, name: str, begin: int = 0, end: int | None = None) -> bytes:
-        with self._open(name) as file:
+        with self.open(name) as file:
             file.seek(begin)
             return file.read(-1 if end is None else end - begin)
 
     def read_each(self, name: str, ranges: Iterable[tuple[int, int]]) -> Iterator[bytes]:
-        with self._open(name) as file:
+        with self.open(name) as file:
             for begin, end in ranges:
-                content = os.pread(file.fileno(), end - begin, begin)
-                yield content if len(content) == end - begin else self.read(name, begin, end)
+                yield _read_at(file, begin, end)
 
-    def _open(self, name: str) -> BinaryIO:
+    def open(self, name: str) -> BinaryIO:
         try:
             return (self.folder / name).open("rb")
         except (FileNotFoundError, NotADirectoryError) as error:

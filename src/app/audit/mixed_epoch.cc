@@ -5,7 +5,7 @@
 #include "records/input/holdout.h"
 #include "records/order/exclusions.h"
 #include "runtime/base/error.h"
-#include "shuffle/twins.h"
+#include "shuffle/repeat_renamer.h"
 
 namespace eshuf {
 
@@ -98,7 +98,7 @@ std::string MixedEpoch::Renamed(uint64_t number, std::string_view record) const 
   const ByteSink append = [&](std::string_view bytes) { renamed += bytes; };
   ChunkWriter unbuffered({}, append);
   const RecordRow row{.number = number, .size = record.size()};
-  TwinRenamer(rules_, job_key_).Add(record, {&row, 1}, unbuffered);
+  RepeatRenamer(rules_, job_key_).Add(record, {&row, 1}, unbuffered);
   return renamed;
 }
 

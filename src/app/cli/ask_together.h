@@ -15,7 +15,7 @@ inline Task<> AskTogether(Host& host, size_t count, std::function<Task<>(size_t)
   constexpr size_t kRequestsAtOnce = 16;
   TaskGroup asking(host);
   for (size_t index = 0; index < count; ++index) {
-    const Instant latest = host.Now() + 100ms;
+    const Instant latest = host.Now() + kFastPoll;
     while (asking.running() >= kRequestsAtOnce && host.Now() < latest) co_await host.Sleep(1ms);
     asking.Spawn(ask(index));
   }

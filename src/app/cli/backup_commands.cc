@@ -141,7 +141,7 @@ Task<Json> Backup(ApiClient& api, const Arguments& arguments) {
   while (page.contains("next")) {
     const HttpRequest request{
         .method = "GET", .path = "/v1/backup", .query = {{"page", page["next"]}}};
-    page = co_await api.SendForJson(request, kBackupPagePatience);
+    page = co_await api.SendForJson(request, kBackupPageTimeout);
     if (page["sha256"] != Hex(Sha256(page["entries"].dump()))) {
       throw Error(ErrorKind::kCorrupt, "the backup was damaged on its way");
     }
@@ -190,7 +190,7 @@ class Restorer {
     const HttpRequest step{.method = "POST", .path = "/v1/restore", .body = request_.dump()};
     for (bool again = !ended_before_ && !request_["entries"].empty(); again;) {
       const Json answer =
-          connection_->Run(connection_->api().SendForJson(step, kRestoreStepPatience));
+          connection_->Run(connection_->api().SendForJson(step, kRestoreStepTimeout));
       again = answer.value("again", false);
       ended_before_ = answer.value("ended_before", false);
       request_["first"] = false;

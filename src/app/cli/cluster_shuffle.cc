@@ -22,6 +22,7 @@
 #include "records/files/storage.h"
 #include "records/format/manifest.h"
 #include "records/format/parquet_header.h"
+#include "records/format/selection.h"
 #include "records/input/own_output.h"
 #include "records/input/recipe_inputs.h"
 #include "records/order/job_key.h"
@@ -29,6 +30,7 @@
 #include "records/output/output_reader.h"
 #include "records/s3/location.h"
 #include "runtime/base/bytes.h"
+#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -49,7 +51,7 @@ constexpr const char* kStored = "-stored";
 enum class Folder : uint8_t { kEmpty, kUnfinished, kFinished };
 
 Error Occupied(const std::string& folder, std::string_view by) {
-  return {ErrorKind::kConflict,
+  return {codes::kOutputNotEmpty,
           "{}: the output folder is not empty (it holds {}), and is never overwritten", folder, by};
 }
 
@@ -90,8 +92,7 @@ class ClusterShuffle {
       : options_(options),
         bar_(&bar),
         path_(ExportPath(options.output)),
-        holdings_(cluster_, path_),
-        began_anew_(holdings_.empty()) {
+        holdings_(cluster_, path_) {
     MakeJobKey(options.seed, options.epoch);  // Checks the seed.
     const Inputs inputs = ListForShuffle(options, /*as_sources=*/is_preview);
     format_ = inputs.format;
@@ -103,7 +104,13 @@ class ClusterShuffle {
     }
     sources_.resize(mixer_ ? SourceNames(options).size() : 1, {.inputs = {.format = format_}});
     for (const pb::InputFile& file : inputs.files) {
-      sources_[file.source()].inputs.files.emplace_back(file).clear_source();
+      Inputs& own = sources_[file.source()].inputs;
+      own.files.emplace_back(file).clear_source();
+      own.format.clear_selections();
+      if (const pb::Selection& selection = SelectionOf(format_, file);
+          selection.ByteSizeLong() > 0) {
+        *own.format.add_selections() = selection;
+      }
       has_pipes_ |= file.stream();
     }
     for (Source& source : sources_) source.stem = holdings_.DatasetName(source.inputs);
@@ -121,33 +128,35 @@ class ClusterShuffle {
       LoadWhereItFits();
       const Json job = RunJob();
       bar_->BeginStep(kJobEnd, 1);
-      ExportJob(
-          cluster_,
-          {.job = job.at("job"), .format = format_.name(), .path = path_, .zstd = options_.zstd},
-          *bar_);
+      Export(job);
       NoteResult(job);
     } catch (const Error& error) {
       CleanUpAfter(error);
-      throw;
+      if (!error.Has(codes::kNoJob) && !error.Has(codes::kNoDataset)) throw;
+      // Only the job could tell whether a folder that is finished by now has this run's records.
+      throw Error(error.code(),
+                  "{}: this command's data was removed from the cluster ({}), as when another "
+                  "`shuffle --cluster` writes the same folder. Run it again to check or finish "
+                  "the folder",
+                  path_, error.what());
     }
     try {
       holdings_.RemoveDatasetsBut({});
     } catch (const Error& error) {
-      throw Error(error.kind(), "{} is whole, but its data may still be on the cluster: {}", path_,
+      throw Error(error.code(), "{} is whole, but its data may still be on the cluster: {}", path_,
                   error.what());
     }
     return result_;
   }
 
   LocalShuffleResult Preview() {
-    const std::set<std::string> earlier = holdings_.DatasetNames();
     try {
       LoadWhereItFits();
     } catch (const Error&) {
-      holdings_.RemoveDatasetsBut(earlier);
+      holdings_.RemoveAllButEarlier();
       throw;
     }
-    holdings_.RemoveDatasetsBut(earlier);
+    holdings_.RemoveAllButEarlier();
     result_.sources = mixer_->Expected();
     result_.plan = PlanOutput(options_, format_, likely_);
     *result_.plan.mutable_mix() = mixer_->mix();
@@ -257,6 +266,7 @@ class ClusterShuffle {
     result_.skipped.headers += counts.headers_skipped();
     result_.skipped.members += counts.members_skipped();
     result_.skipped.remainder_bytes += counts.remainder_bytes_skipped();
+    result_.skipped.filtered_out += counts.records_filtered_out();
   }
 
   // A dry run of a job tells what the datasets hold, and the mixture follows from that.
@@ -324,6 +334,18 @@ class ClusterShuffle {
     return job;
   }
 
+  // Workers that have read the Parquet have Arrow, and the memory for its rows.
+  void Export(const Json& job) {
+    const auto is_stored = [](const Source& source) { return source.dataset.ends_with(kStored); };
+    ExportJob(cluster_,
+              {.job = job.at("job"),
+               .format = format_.name(),
+               .path = path_,
+               .zstd = options_.zstd,
+               .parquet_by_workers = std::ranges::none_of(sources_, is_stored)},
+              *bar_);
+  }
+
   void NoteResult(const Json& job) {
     options_.shards = job.at("shards");
     result_.plan =
@@ -339,10 +361,11 @@ class ClusterShuffle {
 
   // What an earlier run has loaded outlasts a typing error in this one.
   void CleanUpAfter(const Error& failure) {
-    const bool would_fail_again =
-        failure.kind() == ErrorKind::kInvalid || folder_ == Folder::kFinished || has_pipes_;
+    const bool would_fail_again = failure.kind() == ErrorKind::kInvalid ||
+                                  failure.Has(codes::kOutputNotEmpty) ||
+                                  folder_ == Folder::kFinished || has_pipes_;
     try {
-      if (began_anew_ && would_fail_again) return holdings_.RemoveDatasetsBut({});
+      if (would_fail_again) holdings_.RemoveAllButEarlier();
       const std::string commands = holdings_.RemovalCommands();
       if (commands.empty()) return;
       bar_->Say(fmt::format(
@@ -358,7 +381,6 @@ class ClusterShuffle {
   std::string path_;
   Connection cluster_;
   ShuffleHoldings holdings_;
-  bool began_anew_;
   bool seed_is_drawn_ = false;
   bool has_pipes_ = false;
   Folder folder_ = Folder::kEmpty;  // As this run found it.

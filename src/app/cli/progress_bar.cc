@@ -9,11 +9,11 @@
 #include <cstdio>
 
 #include "runtime/base/bytes.h"
+#include "runtime/base/times.h"
 
 namespace eshuf {
 namespace {
 
-constexpr auto kDrawPeriod = std::chrono::milliseconds(100);
 constexpr size_t kBarColumns = 30;
 constexpr const char* kEraseLine = "\r\033[K";
 
@@ -27,7 +27,7 @@ size_t ColumnsMax() {
 }  // namespace
 
 ProgressBar::ProgressBar()
-    : on_terminal_(isatty(STDERR_FILENO) == 1), next_draw_(Clock::now() + kDrawPeriod) {}
+    : on_terminal_(isatty(STDERR_FILENO) == 1), next_draw_(Clock::now() + kFastPoll) {}
 
 ProgressBar::~ProgressBar() {
   if (drawn_) std::fputs(kEraseLine, stderr);
@@ -68,7 +68,7 @@ void ProgressBar::Draw(std::string_view line) {
   const std::scoped_lock lock(mutex_);
   const Clock::time_point now = Clock::now();
   if (now < next_draw_) return;
-  next_draw_ = now + kDrawPeriod;
+  next_draw_ = now + kFastPoll;
   drawn_ = true;
   std::fputs(fmt::format("{}{}", kEraseLine, line.substr(0, ColumnsMax())).c_str(), stderr);
 }

@@ -38,8 +38,9 @@ struct ReadArguments {
   std::optional<std::string> shard;
   RangeArguments range;
   std::optional<std::string> part;
+  bool by_workers = false;
   uint32_t seconds = 24 * 3600;
-  uint32_t patience_seconds = kReadPatienceDefault / 1s;
+  uint32_t patience_seconds = OutageTolerated() / 1s;
   bool as_exclusions = false;
   bool json = false;
 };
@@ -55,7 +56,12 @@ void WriteToStandardOutput(std::string_view bytes) {
 std::unique_ptr<JobReader> OpenJob(Connection& cluster, const ReadArguments& arguments) {
   const JobReaderOptions options{.patience = arguments.patience_seconds * 1s,
                                  .is_own_host = IsOwnHost};
-  return cluster.Run(JobReader::Open(cluster.api(), arguments.job, options));
+  std::unique_ptr<JobReader> job =
+      cluster.Run(JobReader::Open(cluster.api(), arguments.job, options));
+  job->reader().patience().set_on_wait([](const std::string& cause) {
+    fmt::print(stderr, "Waiting, since {}\n", Printable(cause));
+  });
+  return job;
 }
 
 // For commands that make the files of shards here.
@@ -128,7 +134,8 @@ void Export(const ReadArguments& arguments) {
       .format = manifest.format,
       .path = path,
       .zstd = !arguments.compress.empty(),
-      .part = arguments.part ? std::optional(ParsePart(*arguments.part)) : std::nullopt};
+      .part = arguments.part ? std::optional(ParsePart(*arguments.part)) : std::nullopt,
+      .parquet_by_workers = arguments.by_workers};
   bool finished = false;
   {
     ProgressBar bar;
@@ -149,12 +156,20 @@ void Verify(const ReadArguments& arguments) {
     ProgressBar bar;
     copies = cluster.Run(VerifyJob(*job, ShowOn(bar, "verifying", job->layout().record_bytes())));
   }
+  const uint64_t all = copies.good + copies.bad + copies.unchecked;
   if (copies.bad > 0) {
-    fmt::print(stderr, "{} of {} copies are damaged or out of reach; the cluster restores them\n",
-               copies.bad, copies.good + copies.bad);
+    fmt::print(stderr, "{} of {} copies are damaged or missing; the cluster restores them\n",
+               copies.bad, all);
+  }
+  if (copies.unchecked > 0) {
+    fmt::print(stderr, "{} of {} copies could not be checked, since their workers did not answer\n",
+               copies.unchecked, all);
   }
   Report(arguments, "Verified", job->layout().MakeManifest(),
-         {{"ok", true}, {"copies_good", copies.good}, {"copies_bad", copies.bad}});
+         {{"ok", true},
+          {"copies_good", copies.good},
+          {"copies_bad", copies.bad},
+          {"copies_unchecked", copies.unchecked}});
 }
 
 void PrintOrigins(const nlohmann::json& origins) {
@@ -192,9 +207,10 @@ void Locate(const ReadArguments& arguments) {
   const nlohmann::json origin = cluster.Run(cluster.api().Get(
       JobPath(arguments.job, "positions/" + PercentEncode(arguments.range.position))));
   if (arguments.json) return PrintJson(origin);
-  fmt::print("Input record {}: record {} of {}, in dataset {} (all counted from 0)\n",
-             origin.at("record").get<uint64_t>(), origin.at("record_in_file").get<uint64_t>(),
-             origin.at("file").dump(), origin.at("dataset").get<std::string>());
+  fmt::print("Input record {}: {}record {} of {}, in dataset {} (all counted from 0)\n",
+             origin.at("record").get<uint64_t>(), origin.contains("where") ? "kept " : "",
+             origin.at("record_in_file").get<uint64_t>(), origin.at("file").dump(),
+             origin.at("dataset").get<std::string>());
 }
 
 void PrintUrls(const ReadArguments& arguments) {
@@ -243,6 +259,8 @@ void AddReadCommands(CLI::App& app) {
       ->add_option("--part", arguments->part,
                    "For Parquet, which this machine writes: only its share, if N machines do")
       ->type_name("I/N");
+  write->add_flag("--by-workers", arguments->by_workers, "Have the workers write Parquet too")
+      ->excludes("--part");
 
   for (CLI::App* const command : {get, write}) {
     command->add_option("--compress", arguments->compress, "Compress the shards")

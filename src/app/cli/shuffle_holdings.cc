@@ -8,14 +8,18 @@
 
 #include "app/cli/api_command.h"
 #include "cluster/client/load/sources.h"
+#include "records/files/in_parallel.h"
 #include "records/s3/location.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
+#include "runtime/io/machine_limits.h"
 
 namespace eshuf {
 namespace {
 
 using Json = nlohmann::json;
+
+constexpr size_t kFilesPerThread = 10'000;
 
 std::string ShortHash(std::string_view text) { return Hex(Sha256(text).substr(0, 8)); }
 
@@ -45,11 +49,16 @@ std::string Identity(pb::InputFile file) {
 ShuffleHoldings::ShuffleHoldings(Connection& cluster, std::string_view output)
     : cluster_(&cluster), prefix_(fmt::format("shuffle-{}-", ShortHash(OneSpelling(output)))) {
   Look();
+  for (const auto& [name, dataset] : datasets_) earlier_datasets_.insert(name);
+  for (const Json& job : jobs_) earlier_jobs_.insert(TextAt(job, "job"));
 }
 
 std::string ShuffleHoldings::DatasetName(const Inputs& inputs) const {
   std::string all = Sha256(inputs.format.SerializeAsString());
-  for (const pb::InputFile& file : inputs.files) all += Identity(file);
+  std::vector<std::string> each(inputs.files.size());
+  InParallel(each.size(), std::min<size_t>(1 + (each.size() / kFilesPerThread), CoresAllowed()),
+             [&](size_t index) { each[index] = Identity(inputs.files[index]); });
+  for (const std::string& identity : each) all += identity;
   return prefix_ + ShortHash(all);
 }
 
@@ -60,12 +69,6 @@ std::string ShuffleHoldings::RunName(const Json& request) const {
 Json ShuffleHoldings::Dataset(const std::string& name) const {
   const auto found = datasets_.find(name);
   return found == datasets_.end() ? Json() : found->second;
-}
-
-std::set<std::string> ShuffleHoldings::DatasetNames() const {
-  std::set<std::string> names;
-  for (const auto& [name, dataset] : datasets_) names.insert(name);
-  return names;
 }
 
 Json ShuffleHoldings::Job(const std::string& run) const {
@@ -119,6 +122,13 @@ void ShuffleHoldings::RemoveJobsBut(std::string_view kept_run) {
     if (job.at("run") != kept_run) Remove("/v1/jobs/" + TextAt(job, "job"));
   }
   Look();
+}
+
+void ShuffleHoldings::RemoveAllButEarlier() {
+  RemoveDatasetsBut(earlier_datasets_);
+  for (const Json& job : jobs_) {
+    if (!earlier_jobs_.contains(TextAt(job, "job"))) Remove("/v1/jobs/" + TextAt(job, "job"));
+  }
 }
 
 std::string ShuffleHoldings::RemovalCommands() {

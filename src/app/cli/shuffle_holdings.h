@@ -28,13 +28,13 @@ class ShuffleHoldings {
   // What earlier runs have left, as the HTTP API describes it. Null if there is none.
   [[nodiscard]] nlohmann::json Dataset(const std::string& name) const;
   [[nodiscard]] nlohmann::json Job(const std::string& run) const;
-  [[nodiscard]] std::set<std::string> DatasetNames() const;
   [[nodiscard]] bool HasJobs() const { return !jobs_.empty(); }
   [[nodiscard]] bool empty() const { return datasets_.empty(); }
 
   // These look again, before and after. A dataset is removed after its jobs.
   void RemoveDatasetsBut(const std::set<std::string>& kept);
   void RemoveJobsBut(std::string_view kept_run);
+  void RemoveAllButEarlier();  // All that no earlier run had left.
 
   // The commands that would remove all, or "" if there is nothing.
   std::string RemovalCommands();
@@ -47,6 +47,8 @@ class ShuffleHoldings {
   std::string prefix_;
   std::map<std::string, nlohmann::json> datasets_;  // By name. Uploads are among them.
   std::vector<nlohmann::json> jobs_;
+  std::set<std::string> earlier_datasets_;
+  std::set<std::string> earlier_jobs_;
 };
 
 }  // namespace eshuf

@@ -18,6 +18,7 @@
 #include "records/s3/location.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
+#include "runtime/base/error_codes.h"
 #include "runtime/io/machine_limits.h"
 
 namespace eshuf {
@@ -29,7 +30,7 @@ using Json = nlohmann::json;
 constexpr size_t kHeaderBytesMax = 450'000;
 
 // Each request waits a second at the coordinator, so one that is silent for this long is stuck.
-constexpr Duration kWaitPatience = 5s;
+constexpr Duration kWaitTimeout = kCallTimeout;
 
 void RequireShortHeader(const Inputs& inputs) {
   if (inputs.format.header().size() <= kHeaderBytesMax) return;
@@ -80,12 +81,12 @@ void ExportByWorkers(Connection& cluster, const ExportOptions& options, Progress
     status = cluster.Run(cluster.api().Post(JobPath(options.job, "export"), request));
     if (status.contains("waiting_for") && std::chrono::steady_clock::now() >= next_word) {
       bar.Say("Waiting for " + Printable(status.value("waiting_for", "")));
-      next_word = std::chrono::steady_clock::now() + 15s;
+      next_word = std::chrono::steady_clock::now() + (5 * kDelayWorthTelling);
     }
     bar.ShowBytes("exporting", status.at("bytes_done"), status.at("bytes"));
   }
   if (status.at("state") != "done") {
-    throw Error(ErrorKind::kUnavailable, "{}", status.at("error").get<std::string>());
+    throw ErrorIn(status, ErrorKind::kUnavailable);
   }
 }
 
@@ -102,7 +103,6 @@ AddResult LoadFiles(Connection& cluster, AddOptions options, Inputs inputs, bool
   RequireShortHeader(inputs);
   CheckShardsAmong(inputs.files, MemoryAllowed(), CoresAllowed());
   if (in_place || options.cache) MakeAbsolute(inputs);
-  if (!in_place) FindRealPaths(inputs);
   uint64_t total_bytes = 0;
   for (const pb::InputFile& file : inputs.files) total_bytes += file.size();
   options.on_progress = [&](uint64_t done) { bar.ShowBytes("loading", done, total_bytes); };
@@ -113,11 +113,10 @@ bool HasEnded(const Json& job) { return job["state"] != "queued" && job["state"]
 
 void CheckNotAborted(const Json& job) {
   if (TextAt(job, "state") == "failed") {
-    throw Error(ErrorKind::kConflict, "job {} failed: {}", TextAt(job, "job"),
-                TextAt(job, "error"));
+    throw Error(codes::kJobFailed, "job {} failed: {}", TextAt(job, "job"), TextAt(job, "error"));
   }
   if (TextAt(job, "state") == "cancelled") {
-    throw Error(ErrorKind::kConflict, "job {} was cancelled", TextAt(job, "job"));
+    throw Error(codes::kJobCancelled, "job {} was cancelled", TextAt(job, "job"));
   }
 }
 
@@ -126,7 +125,7 @@ Task<Json> WaitForJob(ApiClient& api, std::string id, bool all_copies, ProgressB
                             .path = "/v1/jobs/" + PercentEncode(id),
                             .query = {{"wait", "1"}, {"all_copies", all_copies ? "1" : "0"}}};
   for (;;) {
-    const Json job = co_await api.SendForJson(request, kWaitPatience);
+    const Json job = co_await api.SendForJson(request, kWaitTimeout);
     if (HasEnded(job) && !(all_copies && LacksCopies(job))) co_return job;
     std::string label = TextAt(job, "phase");
     if (job.contains("waiting_for")) label = "waiting for " + TextAt(job, "waiting_for");
@@ -141,7 +140,8 @@ std::string ExportPath(const std::string& folder) {
 }
 
 bool ExportJob(Connection& cluster, const ExportOptions& options, ProgressBar& bar) {
-  if (options.format == kParquetName) return ExportFromHere(cluster, options, bar);
+  if (options.format == kParquetName && !options.parquet_by_workers)
+    return ExportFromHere(cluster, options, bar);
   ExportByWorkers(cluster, options, bar);
   return true;
 }

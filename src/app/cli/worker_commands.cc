@@ -34,10 +34,21 @@ Task<Json> ListWorkers(ApiClient& api, const Arguments& /*arguments*/) {
   return api.Get("/v1/workers");
 }
 
+std::vector<Json> FailedDisksOf(const Json& worker) {
+  std::vector<Json> failed;
+  for (const Json& disk : worker.value("disks", Json::array())) {
+    if (!disk["failure"].is_null()) failed.push_back(disk);
+  }
+  return failed;
+}
+
 std::string StateOf(const Json& worker) {
   std::string state = worker["draining"] ? "draining" : "live";
   if (!worker["live"])
     state = fmt::format("silent for {:.0f} s", worker.value("silent_seconds", 0.0));
+  if (const size_t failed = FailedDisksOf(worker).size(); failed > 0) {
+    state += fmt::format(", {} of {} disks failed", failed, worker["disks"].size());
+  }
   return worker["maintained_until"].is_null() ? state : state + ", in maintenance";
 }
 
@@ -54,6 +65,12 @@ void ShowWorkers(const Json& listing) {
                     fmt::format("{:.1f}", worker.value("lateness", 0.0))});
   }
   PrintTable(rows);
+  for (const Json& worker : listing["workers"]) {
+    for (const Json& disk : FailedDisksOf(worker)) {
+      fmt::print("Failed disk: {} of {}: {}\n", TextAt(disk, "folder"), TextAt(worker, "name"),
+                 TextAt(disk, "failure"));
+    }
+  }
   if (!listing["slowest"].is_null()) {
     fmt::print("Slowest: {}, for which jobs have lately waited most\n", TextAt(listing, "slowest"));
   }
@@ -126,7 +143,7 @@ Task<Json> Drain(ApiClient& api, const Arguments& arguments) {
   std::vector<Json> workers = co_await AskForEach(api, arguments, std::move(request));
   if (!arguments.wait) co_return Together(arguments, std::move(workers));
   for (std::string shown;;) {
-    co_await api.host().Sleep(500ms);
+    co_await api.host().Sleep(kHeartbeatInterval);
     const Json report = co_await api.Get("/v1/healing");
     const std::string wait = WaitOf(workers, report.at("drains"));
     if (wait.empty()) break;

@@ -19,8 +19,8 @@ inline constexpr const char* kRunProcessCommand = "run-process";
 class Children {
  public:
   enum class Bond : uint8_t {
-    kDetached,  // They outlive this process, and each writes to its own log.
-    kAttached,  // They die with this process, and share its standard error.
+    kDetached,  // The children outlive this process, and each writes to its own log.
+    kAttached,  // The children die with this process, and share its standard error.
   };
 
   struct Ended {

@@ -19,7 +19,7 @@ struct EtcdCredentials {
   TlsIdentity identity;  // Of members and their clients alike.
 };
 
-// The same on every machine, whatever its clock says. The identity names the members' hosts.
+// Gives equal results on every machine and clock. The identity names the members' hosts.
 EtcdCredentials DeriveEtcdCredentials(std::string_view secret,
                                       const std::vector<std::string>& member_bases);
 

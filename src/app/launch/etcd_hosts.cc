@@ -19,14 +19,12 @@ using nlohmann::json;
 constexpr char kBeforeList = '@';
 constexpr char kBetweenHosts = '+';
 
-constexpr Duration kRemovalPeriod = 5s;
-
 Task<> RequireSameHostsAt(EtcdGateway& etcd, const Settings& settings, size_t member) {
   const std::string& base = settings.etcd[member];
   const std::string url = EtcdUrl(base, kEtcdClientPort);
   if (std::cmp_equal(member, settings.named_host)) co_return;
   Result<json> listed =
-      co_await Try(etcd.Ask(url, "cluster/member/list", json::object(), kEtcdProbePatience));
+      co_await Try(etcd.Ask(url, "cluster/member/list", json::object(), kEtcdProbeTimeout));
   if (!listed.ok() || listed.value()["members"].size() < 2) co_return;
   const std::string theirs = HostListOfMember(listed.value()["members"], base);
   if (theirs.empty() || theirs == HostListOf(settings.etcd)) co_return;
@@ -82,7 +80,7 @@ Task<> RequireSameHosts(Host& host, EtcdAccess& etcd, const Settings& settings) 
 }
 
 Task<> KeepRemovingUnlistedMembers(Host& host, EtcdGateway& etcd, std::vector<std::string> bases) {
-  for (;; co_await host.Sleep(kRemovalPeriod)) {
+  for (;; co_await host.Sleep(kUpkeepPeriod)) {
     std::ignore = co_await Try(RemoveUnlistedMember(host, etcd, bases));
   }
 }

@@ -15,7 +15,7 @@
 
 namespace eshuf {
 
-// The same for the same hosts in any order.
+// The result does not depend on the order of the hosts.
 std::string HostListOf(std::vector<std::string> bases);
 
 std::string EtcdMemberName(const std::string& peer_url, const std::vector<std::string>& bases);

@@ -30,9 +30,7 @@ namespace {
 using nlohmann::json;
 namespace fs = std::filesystem;
 
-constexpr Duration kSurveyPause = 25ms;
-constexpr Duration kRetryPause = 200ms;
-constexpr Duration kLearnerTurn = 60s;
+constexpr Duration kSurveyPause = kFastPoll / 4;
 
 // An operator makes one of these files in a member's folder. It counts for one start.
 constexpr const char* kVoteEmptyFile = "vote-empty";
@@ -88,7 +86,7 @@ class EtcdMember {
         co_return Arguments(start == EtcdStart::kFound ? "new" : "existing", peer_urls.value());
       }
       Say("etcd_start_delayed", peer_urls.error().what());
-      co_await host_->Sleep(kRetryPause);
+      co_await host_->Sleep(kPauseBeforeRetry);
     }
   }
 
@@ -123,7 +121,7 @@ class EtcdMember {
       if (start != EtcdStart::kWait && !held_back_) co_return start;
       const bool long_wait = host_->Now() - began > kQuorumWait / 2;
       if (long_wait) Say("etcd_waiting", WhyWaiting());
-      co_await host_->Sleep(long_wait ? kRetryPause : kSurveyPause);
+      co_await host_->Sleep(long_wait ? kPauseBeforeRetry : kSurveyPause);
     }
   }
 
@@ -306,7 +304,8 @@ class EtcdMember {
   Task<> AdoptQuota(std::string guide) {
     constexpr std::string_view kMetric = "\netcd_server_quota_backend_bytes ";
     const HttpRequest request{.method = "GET", .path = "/metrics"};
-    const std::string metrics = (co_await etcd_.http.Send(std::move(guide), request, 5s)).body;
+    const std::string metrics =
+        (co_await etcd_.http.Send(std::move(guide), request, kCallTimeout)).body;
     const size_t found = metrics.find(kMetric);
     if (found == std::string::npos) co_return;
     const double quota = std::strtod(&metrics[found + kMetric.size()], nullptr);
@@ -317,11 +316,11 @@ class EtcdMember {
   bool OverstaysAsLearner(const json& member) {
     if (!member.value("isLearner", false)) return false;
     const Instant first_seen = learners_.try_emplace(member.at("ID"), host_->Now()).first->second;
-    return host_->Now() - first_seen > kLearnerTurn;
+    return host_->Now() - first_seen > kRestartMax;
   }
 
   Task<json> Call(const std::string& guide, const std::string& verb, json request) {
-    return etcd_.gateway.Ask(guide, "cluster/member/" + verb, std::move(request), 5s);
+    return etcd_.gateway.Ask(guide, "cluster/member/" + verb, std::move(request), kCallTimeout);
   }
 
   void SetDataAside() {

@@ -1,4 +1,12 @@
 // Bringing an etcd member into its cluster safely. app/launch/etcd_start.h has the rules.
+//
+// The member's folder is part of the stored format. `etcd-N/data/` is etcd's data folder, and
+// `etcd-N/version` holds the version of the etcd that last ran on it, such as `3.4.23`. That file
+// and the PEM files beside it are written again at a start if they are missing. Only `cluster up`
+// has `key.pem` among them. A member's name is its peer address, `@`, and all members' bases,
+// sorted and joined by `+`. `fruitless-starts` has a line `TERM INDEX`, the end of etcd's log, for
+// each start in a row that found it there. `stalled` says that etcd was stopped because it never
+// served, and `former-*` holds the data of another cluster.
 #pragma once
 
 #include <cstdint>

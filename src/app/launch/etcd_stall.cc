@@ -36,7 +36,7 @@ Task<> EtcdStallWatch::Look(const Settings& settings, uint32_t member) {
   Watched& watched = members_[member];
   const pid_t pid = running_pid();
   if (pid != watched.pid) {
-    watched = {.pid = pid, .stalled_since = host_->Now(), .patience = watched.patience};
+    watched = {.pid = pid, .stalled_since = host_->Now(), .timeout = watched.timeout};
   }
   // One member has nobody to copy from.
   if (pid == 0 || watched.has_served || settings.etcd.size() == 1) co_return;
@@ -44,13 +44,13 @@ Task<> EtcdStallWatch::Look(const Settings& settings, uint32_t member) {
     watched = {.pid = pid, .has_served = true};
   } else if (!co_await IsStalled(settings, member)) {
     watched.stalled_since = host_->Now();
-  } else if (host_->Now() - watched.stalled_since > watched.patience && running_pid() == pid) {
+  } else if (host_->Now() - watched.stalled_since > watched.timeout && running_pid() == pid) {
     host_->Log("etcd_stalled", "{} has not served for {:.0f} s, so it is started again",
-               process.Name(), Seconds(watched.patience));
+               process.Name(), Seconds(watched.timeout));
     // It may fail, as on a full disk.
     std::ofstream(folder_->DataOf(process) / kEtcdStalledFile) << '\n';
     kill(pid, SIGKILL);
-    watched.patience *= 2;
+    watched.timeout *= 2;
   }
 }
 
@@ -58,18 +58,18 @@ Task<> EtcdStallWatch::Look(const Settings& settings, uint32_t member) {
 Task<bool> EtcdStallWatch::IsStalled(const Settings& settings, uint32_t member) {
   const std::string own_url = EtcdUrl(settings.etcd[member], kEtcdPeerPort);
   const HttpRequest request{.method = "GET", .path = "/members"};
-  Result<HttpResponse> own = co_await Try(etcd_->http.Send(own_url, request, kEtcdProbePatience));
+  Result<HttpResponse> own = co_await Try(etcd_->http.Send(own_url, request, kEtcdProbeTimeout));
   if (!own.ok()) {
     // A stalled etcd has opened its ports. If none is found, it is the name that fails here.
     const std::string address = AddressAt(settings.etcd[member], kEtcdPeerPort);
-    co_return (co_await Try(Within(*host_, kEtcdProbePatience, "the member",
+    co_return (co_await Try(Within(*host_, kEtcdProbeTimeout, "the member",
                                    host_->network().Connect(address))))
         .ok();
   }
   for (const std::string& other : settings.etcd) {
     if (!co_await EtcdMemberVotes(etcd_->gateway, EtcdUrl(other, kEtcdClientPort))) continue;
     const HttpResponse listed =
-        co_await etcd_->http.Send(EtcdUrl(other, kEtcdPeerPort), request, kEtcdProbePatience);
+        co_await etcd_->http.Send(EtcdUrl(other, kEtcdPeerPort), request, kEtcdProbeTimeout);
     const auto is_own_learner = [&](const nlohmann::json& each) {
       return each.value("isLearner", false) && each.at("peerURLs").at(0) == own_url;
     };

@@ -27,14 +27,14 @@ class EtcdStallWatch {
   Task<> Look(const Settings& settings, uint32_t member);
 
  private:
-  // A sound member with much data is also silent at first, so each kill doubles the patience.
-  static constexpr Duration kFirstPatience = 20s;
+  // A sound member with much data is also silent at first, so each kill doubles the timeout.
+  static constexpr Duration kFirstTimeout = 5 * kEtcdCallTimeout;
 
   struct Watched {
     pid_t pid = 0;
     bool has_served = false;
     Instant stalled_since;
-    Duration patience = kFirstPatience;
+    Duration timeout = kFirstTimeout;
   };
 
   Task<bool> IsStalled(const Settings& settings, uint32_t member);

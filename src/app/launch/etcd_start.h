@@ -18,18 +18,18 @@
 namespace eshuf {
 
 enum class MemberState : uint8_t {
-  kAway,        // It did not answer, and may be doing anything.
-  kWaiting,     // Its launcher is deciding, as this one is.
+  kAway,        // The member did not answer, and may be doing anything.
+  kWaiting,     // The member's launcher is deciding, as this one is.
   kLeaderless,  // etcd runs, without a quorum.
   kInQuorum,
 };
 
 struct MemberView {
   MemberState state = MemberState::kAway;
-  uint64_t cluster = 0;      // That of its log, or 0 if that is not known.
-  bool learner = false;      // It runs, and some member lists it as one without a vote.
-  bool other_hosts = false;  // It was started with another list of hosts.
-  bool restored = false;     // It is in a quorum that has restored a backup since our last write.
+  uint64_t cluster = 0;      // The cluster id in the member's log, or 0 if unknown.
+  bool learner = false;      // The member runs, and some member lists it without a vote.
+  bool other_hosts = false;  // The member was started with another list of hosts.
+  bool restored = false;     // The member's quorum has restored a backup since our last write.
 
   // The rest is known only of a waiting member.
   std::optional<LogEnd> log;       // None on an empty disk.
@@ -48,7 +48,7 @@ enum class EtcdStart : uint8_t {
 };
 
 // How long members without a quorum wait for an election to end, or for one that they can spare.
-inline constexpr Duration kQuorumWait = 10s;
+inline constexpr Duration kQuorumWait = 5 * kEtcdCallTimeout / 2;
 
 // Whether every member is waiting, and none has an entry from a leader. A majority of such members
 // would prove nothing: the one that is away may hold everything.

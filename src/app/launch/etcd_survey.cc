@@ -94,7 +94,7 @@ Task<MemberView> EtcdSurvey::ViewOf(size_t member) {
 Task<bool> EtcdSurvey::HasRestored(std::string client_url) {
   json range{{"key", Base64(keys::kRestoreTime)}};
   const json found = co_await etcd_->gateway.Ask(std::move(client_url), "kv/range",
-                                                 std::move(range), kEtcdProbePatience);
+                                                 std::move(range), kEtcdProbeTimeout);
   if (!found.contains("kvs")) co_return false;
   const std::string ended = FromBase64(found["kvs"].at(0).value("value", ""));
   co_return std::cmp_less_equal(ReadEtcdLogTime(folder_ / "data"),
@@ -103,7 +103,7 @@ Task<bool> EtcdSurvey::HasRestored(std::string client_url) {
 
 Task<HttpResponse> EtcdSurvey::AskForMembers(size_t member) {
   return etcd_->http.Send(EtcdUrl(settings_->etcd.at(member), kEtcdPeerPort),
-                          {.method = "GET", .path = "/members"}, kEtcdProbePatience);
+                          {.method = "GET", .path = "/members"}, kEtcdProbeTimeout);
 }
 
 }  // namespace eshuf

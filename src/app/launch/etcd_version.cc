@@ -21,7 +21,7 @@ constexpr EtcdVersion kOldestBefore37{3, 6, 11};
 
 Task<> Ask(EtcdAccess& etcd, const std::string& base, EtcdVersions& versions) {
   Result<HttpResponse> response = co_await Try(etcd.http.Send(
-      EtcdUrl(base, kEtcdPeerPort), {.method = "GET", .path = "/version"}, kEtcdProbePatience));
+      EtcdUrl(base, kEtcdPeerPort), {.method = "GET", .path = "/version"}, kEtcdProbeTimeout));
   if (!response.ok()) co_return;
   const auto reply = nlohmann::json::parse(response.value().body, nullptr, false);
   if (!reply.contains("etcdserver")) co_return;

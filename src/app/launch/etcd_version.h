@@ -17,7 +17,7 @@ namespace eshuf {
 inline constexpr std::string_view kEtcdVersionFile = "version";
 
 struct EtcdVersions {
-  EtcdVersion cluster{};  // That of its oldest member, and it never falls. Zeros if unknown.
+  EtcdVersion cluster{};  // The oldest member's version, which never falls. Zeros if unknown.
   std::vector<EtcdVersion> members;
 };
 

@@ -12,8 +12,6 @@ namespace {
 
 using nlohmann::json;
 
-constexpr Duration kPromotionPause = 200ms;
-
 Task<> PromoteOnce(Host& host, EtcdGateway& etcd) {
   json listed = co_await etcd.Read("cluster/member/list", json::object());
   for (const json& member : listed["members"]) {
@@ -44,13 +42,13 @@ Task<> SettleEtcdMembers(EtcdGateway& etcd) {
 Task<> PromoteEtcdLearners(Host& host, EtcdGateway& etcd) {
   while (true) {
     static_cast<void>(co_await Try(PromoteOnce(host, etcd)));  // The next round tries again.
-    co_await host.Sleep(kPromotionPause);
+    co_await host.Sleep(kPauseBeforeRetry);
   }
 }
 
 // A learner refuses linearizable reads.
 Task<bool> EtcdMemberVotes(EtcdGateway& etcd, std::string client_url) {
-  co_return (co_await Try(etcd.ConfirmQuorum(std::move(client_url), kEtcdProbePatience))).ok();
+  co_return (co_await Try(etcd.ConfirmQuorum(std::move(client_url), kEtcdProbeTimeout))).ok();
 }
 
 }  // namespace eshuf

@@ -10,14 +10,14 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kPatience = 3s;
+constexpr Duration kTimeout = 3 * kPingTimeout;
 
 Task<> Tell(RpcClient& rpc, std::string base, uint64_t id, std::set<std::string>& told) {
   pb::Peer coordinator;
   coordinator.set_address(AddressAt(base, kRpcPort));
   pb::ForcedStarts start;
   start.add_ids(id);
-  if ((co_await Try(rpc.Ask<pb::ForcedStarts>(coordinator, start, kPatience))).ok()) {
+  if ((co_await Try(rpc.Ask<pb::ForcedStarts>(coordinator, start, kTimeout))).ok()) {
     told.insert(base);
   }
 }

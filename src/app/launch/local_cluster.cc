@@ -109,7 +109,7 @@ Task<ProcessLock> AwaitTurn(Host& host, const LaunchFolder& folder) {
                   folder.path().string());
     }
     if (auto lock = ProcessLock::TryTake(folder.LockOf(kLauncherLock))) co_return *std::move(lock);
-    co_await host.Sleep(20ms);
+    co_await host.Sleep(kFastPoll / 5);
   }
 }
 

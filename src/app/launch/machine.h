@@ -21,11 +21,11 @@ bool IsLoopback(const std::string& host);
 // For others it leads to this machine.
 bool IsOwnNameAtLoopback(const std::string& host);
 
-// The same for all nodes under one running kernel. It is 0 on loopback, where nodes only play at
+// A mark shared by all nodes under one running kernel, or 0 on loopback, where nodes only play at
 // being machines.
 uint64_t KernelMark(const Settings& settings);
 
-// The same for all of those in one network namespace.
+// A mark shared by the nodes in one network namespace of that kernel.
 uint64_t NetworkMark(const Settings& settings);
 
 // What the workers of a host have in common, however their nodes are named: the names by which

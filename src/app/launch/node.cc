@@ -10,6 +10,8 @@
 #include "app/launch/etcd_hosts.h"
 #include "app/launch/etcd_stall.h"
 #include "app/launch/etcd_version.h"
+#include "app/launch/http_port.h"
+#include "app/launch/node_folders.h"
 #include "app/launch/own_name.h"
 #include "app/launch/process_lock.h"
 #include "app/launch/process_main.h"
@@ -25,10 +27,10 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kRestartPauseMin = 100ms;
-constexpr Duration kRestartPauseMax = 5s;
-constexpr Duration kNamesCheckInterval = 3s;
-constexpr Duration kPortsComeFreeWithin = 5s;
+constexpr Duration kRestartPauseMin = kPauseBeforeRetry / 2;
+constexpr Duration kRestartPauseMax = 5 * kSlowPoll;
+constexpr Duration kNamesCheckInterval = 3 * kSlowPoll;
+constexpr FixedDuration kPortsComeFreeWithin = 5s;
 
 struct Restarts {
   Instant next_start;
@@ -55,7 +57,7 @@ Task<> Supervise(Host& host, Children& children, std::vector<ProcessId> processe
         postpone(process, fmt::format("did not start: {}", error.what()));
       }
     }
-    co_await host.Sleep(50ms);
+    co_await host.Sleep(kFastPoll / 2);
   }
 }
 
@@ -66,13 +68,14 @@ void CheckCanRun(Host& host, const Settings& settings) {
   for (uint32_t port = first; port < settings.first_worker_port + (2 * settings.workers); ++port) {
     auto listener =
         host.network().Listen(JoinAddress({settings.listen_host, static_cast<uint16_t>(port)}));
-    if (port == first) WithTls(std::move(listener), settings);
+    if (port == first) std::ignore = HttpPort(std::move(listener), settings);
   }
 }
 
 // A process that was killed loses its lock before the kernel has closed its sockets.
 Task<> AwaitPorts(Host& host, const Settings& settings) {
-  for (const Instant deadline = host.Now() + kPortsComeFreeWithin;; co_await host.Sleep(20ms)) {
+  for (const Instant deadline = host.Now() + kPortsComeFreeWithin;;
+       co_await host.Sleep(kFastPoll / 5)) {
     try {
       CheckCanRun(host, settings);
       co_return;
@@ -180,7 +183,10 @@ LeavingNode AsLeaving(Host& host, const LaunchFolder& folder, const Settings& se
   for (const ProcessId process : settings.Processes()) {
     if (process.role != Role::kWorker) continue;
     node.workers.push_back(settings.name_prefix + process.Name());
-    folders.push_back(folder.DataOf(process));
+    if (settings.disks.empty()) folders.push_back(folder.DataOf(process));
+    for (const DiskFolder& disk : settings.disks) {
+      folders.push_back(std::filesystem::path(disk.path) / process.Name());
+    }
   }
   node.holds_data = [&host, folders] { return AnyHasBlobs(host, folders); };
   return node;
@@ -236,15 +242,12 @@ class Node {
 
 }  // namespace
 
-void RunNode(const LaunchFolder& folder, const NodeOptions& options, const std::string& secret) {
+void RunNode(const NodeOptions& options, const std::string& secret) {
   Settings settings = PlanNode(options);
-  folder.Create();
-  const std::optional<ProcessLock> lock = ProcessLock::TryTake(folder.LockOf(kLauncherLock));
-  if (!lock)
-    throw Error(ErrorKind::kConflict,
-                "{} is in use by another node; each needs a folder of its own",
-                folder.path().string());
+  const NodeFolders folders = TakeFolders(options, settings);
+  const LaunchFolder& folder = folders.home;
   const auto host = RealHost::Make({.log_name = settings.name_prefix + "node"});
+  for (const std::string& failure : folders.failures) host->Log("disk_fails", "{}", failure);
   Node node(*host, folder, options, secret);
   // The children of a node that was killed a moment ago may still hold their ports.
   if (const auto stored = folder.FindSettings(); stored && !stored->local) {

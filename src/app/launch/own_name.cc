@@ -32,9 +32,11 @@ Task<> AskForMemberId(EtcdGateway& etcd, std::string peer, std::string base,
   const std::string url = EtcdUrl(peer, kEtcdClientPort);
   if (peer == base || !co_await EtcdMemberVotes(etcd, url)) co_return;
   Result<json> listed =
-      co_await Try(etcd.Ask(url, "cluster/member/list", json::object(), kEtcdProbePatience));
+      co_await Try(etcd.Ask(url, "cluster/member/list", json::object(), kEtcdProbeTimeout));
   if (!listed.ok()) co_return;
   for (const json& member : listed.value()["members"]) {
+    // A member has no client URL until it has run, and till then may be this host's own rejoining.
+    if (!member.contains("clientURLs")) continue;
     if (PeerUrlOf(member) == EtcdUrl(base, kEtcdPeerPort)) ids.insert(member.value("ID", ""));
   }
 }

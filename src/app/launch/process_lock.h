@@ -13,7 +13,7 @@
 
 namespace eshuf {
 
-// It is kept across exec. The holder must not open the same file again, which would release it.
+// The lock is kept across exec. Its holder must not open the file again, which would release it.
 class ProcessLock {
  public:
   // No value if another process holds it.

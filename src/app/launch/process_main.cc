@@ -2,7 +2,6 @@
 
 #include <malloc.h>
 #include <sys/prctl.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -15,9 +14,11 @@
 #include "app/launch/etcd_hosts.h"
 #include "app/launch/etcd_member.h"
 #include "app/launch/etcd_voters.h"
+#include "app/launch/http_port.h"
 #include "app/launch/machine.h"
 #include "app/launch/node.h"
 #include "app/launch/process_lock.h"
+#include "app/launch/worker_disks.h"
 #include "cluster/coordinator/coordinator.h"
 #include "cluster/coordinator/meta/etcd_damage.h"
 #include "cluster/coordinator/meta/etcd_meta_store.h"
@@ -85,21 +86,6 @@ void ReportUsage(pb::Heartbeat& heartbeat) {
   heartbeat.set_cpu_seconds(usage.cpu_seconds);
 }
 
-// A member dies on a full disk, and then nothing can be removed. Its log grows by files of 64 MB.
-uint64_t RoomForEtcd(const Process& worker, const LaunchFolder& folder) {
-  constexpr uint64_t kMemberBytesMax = 512 * kMiB;
-  const DiskSpace space = OpenRealDisk(worker.data)->Space();
-  uint64_t members = 0;
-  for (const ProcessId process : worker.settings.Processes()) {
-    if (process.role != Role::kEtcd) continue;
-    struct stat status{};
-    const bool found = stat(folder.DataOf(process).c_str(), &status) == 0 ||
-                       stat(folder.path().c_str(), &status) == 0;
-    if (found && status.st_dev == space.device) ++members;
-  }
-  return members * std::min(space.total_bytes / 10, kMemberBytesMax);
-}
-
 // Stopping waits for the disk calls that are under way. If one hangs, the alarm ends the process,
 // which is as safe as any crash.
 Task<> UntilToldToStop(RealHost& host) {
@@ -108,14 +94,9 @@ Task<> UntilToldToStop(RealHost& host) {
   alarm(kStopSecondsMax);
 }
 
-CertificateState CertificateOf(const Settings& settings) {
-  if (settings.tls_key_file.empty()) return {};
-  return InspectCertificate(ReadSmallFile(settings.tls_certificate_file), settings.advertised_host);
-}
-
-Task<> Work(Host& host, Disk& disk, Listener& rpc, Listener& http, WorkerOptions options) {
-  co_await AwaitOwnCluster(host, disk, http, options);
-  co_await RunWorker(host, disk, rpc, http, std::move(options));
+Task<> Work(Host& host, DiskSet& disks, Listener& rpc, Listener& http, WorkerOptions options) {
+  co_await AwaitOwnCluster(host, disks, http, options);
+  co_await RunWorker(host, disks, rpc, http, std::move(options));
 }
 
 void RunWorkerProcess(Process& process, const LaunchFolder& folder) {
@@ -133,9 +114,8 @@ void RunWorkerProcess(Process& process, const LaunchFolder& folder) {
     return JoinAddress({settings.advertised_host, SplitAddress(listener.address()).port});
   };
   const auto rpc = listen(0);
-  const auto http = WithTls(listen(1), settings);
+  HttpPort http(listen(1), settings);
   const std::vector<std::string> ips = Resolve(settings.advertised_host);
-  const CertificateState certificate = CertificateOf(settings);
   const std::string first_name =
       folder.FirstNamePrefix().value_or("") + ProcessId{Role::kWorker, process.index}.Name();
   bool published = false;
@@ -159,6 +139,7 @@ void RunWorkerProcess(Process& process, const LaunchFolder& folder) {
     heartbeat.set_network_mark(network_mark);
     heartbeat.set_machine_is_given(settings.machine_is_given);
     if (first_name != process.name) heartbeat.set_first_name(first_name);
+    const CertificateState& certificate = http.certificate();
     heartbeat.set_certificate_begins(certificate.begins);
     heartbeat.set_certificate_expires(certificate.expires);
     heartbeat.set_certificate_misnamed(certificate.misnamed);
@@ -174,13 +155,17 @@ void RunWorkerProcess(Process& process, const LaunchFolder& folder) {
                         .link_users = settings.workers,
                         .host_cores = CoresAllowed(),
                         .address = advertised(*rpc),
-                        .url = settings.UrlOf(advertised(*http)),
+                        .url = settings.UrlOf(advertised(http.listener())),
                         .report_usage = report};
   for (const std::string& base : settings.coordinators) {
     options.coordinators.push_back(AddressAt(base, kRpcPort));
   }
-  const auto disk = OpenRealDisk(process.data, RoomForEtcd(process, folder));
-  host->Run(Race(*host, Work(*host, *disk, *rpc, *http, options), UntilToldToStop(*host)));
+  const OpenDisks open =
+      OpenWorkerDisks(folder, settings, {Role::kWorker, process.index}, cores + kSpareThreads);
+  DiskSet disks(open.disks, settings.memory_bytes / 2);
+  Task<> serving =
+      Race(*host, Work(*host, disks, *rpc, http.listener(), options), http.FollowRenewals(*host));
+  host->Run(Race(*host, std::move(serving), UntilToldToStop(*host)));
 }
 
 void RunCoordinatorProcess(Process& process) {
@@ -193,21 +178,22 @@ void RunCoordinatorProcess(Process& process) {
                              .copies = settings.copies,
                              .has_nodes = !settings.local,
                              .address = AddressAt(base, kRpcPort),
-                             .address_of_worker = AddressOfWorker,
-                             .certificate = CertificateOf(settings)};
+                             .address_of_worker = AddressOfWorker};
   if (settings.forget_after_seconds != 0) options.forget_after = settings.forget_after_seconds * 1s;
   for (const std::string& each : settings.coordinators)
     options.all_addresses.push_back(AddressAt(each, kRpcPort));
   const auto host = RealHost::Make({.log_name = process.name});
   const auto rpc = host->network().Listen(settings.ListenAddress(options.address));
-  const auto http = WithTls(host->network().Listen(settings.ListenAddress(base)), settings);
+  HttpPort http(host->network().Listen(settings.ListenAddress(base)), settings);
+  options.certificate = [&http] { return http.certificate(); };
   process.lock.Publish(base);
   EtcdAccess etcd(*host, process.secret, settings.etcd);
   etcd.gateway.Prefer(process.index);
   EtcdMetaStore meta(etcd.gateway);
   const auto disk = OpenRealDisk(process.data);
   TaskGroup tasks(*host);
-  tasks.Spawn(RunCoordinator(*host, meta, *disk, *rpc, *http, options));
+  tasks.Spawn(RunCoordinator(*host, meta, *disk, *rpc, http.listener(), options));
+  tasks.Spawn(http.FollowRenewals(*host));
   tasks.Spawn(PromoteEtcdLearners(*host, etcd.gateway));
   tasks.Spawn(KeepRemovingUnlistedMembers(*host, etcd.gateway, settings.etcd));
   tasks.Spawn(KeepClearingSpaceAlarms(*host, etcd.gateway));
@@ -232,13 +218,6 @@ void RunEtcdProcess(Process& process) {
 }
 
 }  // namespace
-
-std::unique_ptr<Listener> WithTls(std::unique_ptr<Listener> plain, const Settings& settings) {
-  if (settings.tls_key_file.empty()) return plain;
-  return MakeTlsListener(std::move(plain),
-                         {.identity = {ReadSmallFile(settings.tls_certificate_file),
-                                       ReadSmallFile(settings.tls_key_file)}});
-}
 
 void RunProcess(const LaunchFolder& folder, ProcessId process, pid_t parent) {
   if (parent != 0) DieWith(parent);

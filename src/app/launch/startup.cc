@@ -18,9 +18,7 @@ namespace eshuf {
 namespace {
 
 constexpr int kStartsMax = 5;
-constexpr Duration kRestartPause = 200ms;
-constexpr Duration kStallMax = 60s;
-constexpr Duration kStallLookPause = 3s;
+constexpr Duration kStallLookPause = 3 * kSlowPoll;
 
 std::string EndOfLog(const std::filesystem::path& path) {
   std::ifstream lines(path);
@@ -59,10 +57,10 @@ class Startup {
       if (unready->role == Role::kEtcd) co_await LookForStalledMembers();
       if (awaited.insert(*unready).second) {
         awaited_since = host_->Now();
-      } else if (host_->Now() - awaited_since > kStallMax) {
-        throw Failure(*unready, fmt::format("is not ready after {:.0f} s", Seconds(kStallMax)));
+      } else if (host_->Now() - awaited_since > kRestartMax) {
+        throw Failure(*unready, fmt::format("is not ready after {:.0f} s", Seconds(kRestartMax)));
       }
-      co_await host_->Sleep(20ms);
+      co_await host_->Sleep(kFastPoll / 5);
     }
   }
 
@@ -93,10 +91,10 @@ class Startup {
         co_return;
       } catch (const Error& error) {
         if (tries == kStartsMax) {
-          throw Error(error.kind(), "{}; nothing was started", error.what());
+          throw Error(error.code(), "{}; nothing was started", error.what());
         }
       }
-      co_await host_->Sleep(kRestartPause);
+      co_await host_->Sleep(kPauseBeforeRetry);
     }
   }
 
@@ -118,7 +116,7 @@ class Startup {
     for (const auto& [process, how] : ended) {
       if (++ends_[process] == kStartsMax) throw Failure(process, how);
     }
-    if (!ended.empty()) co_await host_->Sleep(kRestartPause);
+    if (!ended.empty()) co_await host_->Sleep(kPauseBeforeRetry);
   }
 
   // Returns the first process that is not yet listening, if any.
@@ -172,8 +170,8 @@ class Startup {
                         .path = std::move(path),
                         .query = std::move(query),
                         .headers = {{"authorization", "Bearer " + token_}}};
-    HttpResponse response =
-        co_await etcd_.http.Send(settings_.UrlOf(coordinator), std::move(request), 10s);
+    HttpResponse response = co_await etcd_.http.Send(settings_.UrlOf(coordinator),
+                                                     std::move(request), 2 * kCallTimeout);
     if (response.status != 200) throw ErrorOf(response);
     co_return std::move(response.body);
   }

@@ -12,7 +12,7 @@ namespace {
 using nlohmann::ordered_json;
 
 // Any process may be killed at any moment without harm; this only lets it end tidily.
-constexpr Duration kStopGrace = 3s;
+constexpr Duration kStopGrace = 3 * kPingTimeout;
 
 ordered_json Describe(const LaunchFolder& folder, const Settings& settings, ProcessId process) {
   ordered_json entry{{"name", settings.name_prefix + process.Name()},
@@ -48,13 +48,13 @@ std::vector<pid_t> SignalHolders(const LaunchFolder& folder,
   return pids;
 }
 
-Task<bool> AwaitGone(Host& host, std::vector<pid_t> pids, Duration patience) {
-  const Instant deadline = host.Now() + patience;
+Task<bool> AwaitGone(Host& host, std::vector<pid_t> pids, Duration timeout) {
+  const Instant deadline = host.Now() + timeout;
   while (true) {
     std::erase_if(pids, [](pid_t pid) { return LivenessOf(pid) == Liveness::kGone; });
     if (pids.empty()) co_return true;
     if (host.Now() > deadline) co_return false;
-    co_await host.Sleep(10ms);
+    co_await host.Sleep(kFastPoll / 10);
   }
 }
 
@@ -91,7 +91,7 @@ Task<> StopProcesses(Host& host, const LaunchFolder& folder) {
   if (co_await AwaitGone(host, pids, kStopGrace)) co_return;
   // One that has let go of its lock may still be ending, so the first ones are awaited as well.
   for (const pid_t killed : SignalHolders(folder, processes, true)) pids.push_back(killed);
-  if (co_await AwaitGone(host, pids, 60s)) co_return;
+  if (co_await AwaitGone(host, pids, kRestartMax)) co_return;
   throw Error(ErrorKind::kUnavailable,
               "processes of {} were killed but have not ended; is its disk stuck?",
               folder.path().string());

@@ -13,17 +13,15 @@ namespace eshuf {
 namespace {
 
 // A cluster that has never answered, and refuses at once, is down or misnamed, and not busy.
-constexpr Duration kFirstAnswerWithin = 3s;
+constexpr Duration kFirstAnswerWithin = 3 * kPingTimeout;
 
-// A machine without power refuses nothing, and would cost each command a request's whole patience.
+// A machine without power refuses nothing, and would cost each command a request's whole timeout.
 // So a coordinator that has not been heard lately is greeted first, and soon the next one too.
-constexpr Duration kHeardLasts = 2s;
-constexpr Duration kGreetingHeadStart = 300ms;
+constexpr Duration kHeardLasts = 2 * kSlowPoll;
+constexpr Duration kGreetingHeadStart = 3 * kPingTimeout / 10;
 
 // Patience is not raised beyond this, since a coordinator that loses power costs all of it.
-constexpr Duration kPatienceAmple = 15s;
-
-constexpr Duration kDelayWorthTelling = 3s;
+constexpr Duration kAmpleTimeout = kTransferTimeout;
 
 bool IsWorthRepeating(const HttpResponse& response) {
   return response.status >= 500 ||
@@ -77,19 +75,19 @@ Task<> ApiClient::FavourOneThatAnswers() {
   }
 }
 
-Task<HttpResponse> ApiClient::Send(HttpRequest request, Duration patience) {
-  return Repeat(std::move(request), patience, nullptr);
+Task<HttpResponse> ApiClient::Send(HttpRequest request, Duration timeout) {
+  return Repeat(std::move(request), timeout, nullptr);
 }
 
 Task<HttpResponse> ApiClient::SendOnce(HttpRequest request, Patience& patience) {
-  return Repeat(std::move(request), kPatienceAmple, &patience);
+  return Repeat(std::move(request), kAmpleTimeout, &patience);
 }
 
 // False if the request is worth repeating. Throws if it failed for good.
 bool ApiClient::Accept(const HttpResponse& response, size_t asked, Patience* reader) {
   reached_ = true;
   if (reader != nullptr && response.headers.contains(kRebuildingHeader)) reader->NoteRebuilding();
-  favourite_heard_ = host_->Now();
+  if (asked == favourite_) favourite_heard_ = host_->Now();
   LearnCoordinators(HeaderOf(response.headers, "eshuf-coordinators"));
   // An older coordinator would ignore what it does not know of a query, such as a filter.
   if (response.headers.contains("eshuf-coordinators")) {
@@ -99,12 +97,12 @@ bool ApiClient::Accept(const HttpResponse& response, size_t asked, Patience* rea
   return response.status < 400;
 }
 
-Task<HttpResponse> ApiClient::Repeat(HttpRequest request, Duration patience, Patience* reader) {
+Task<HttpResponse> ApiClient::Repeat(HttpRequest request, Duration timeout, Patience* reader) {
   const Duration retry_for = reader != nullptr ? 0s : options_.retry_for;
   request.headers["authorization"] = "Bearer " + options_.token;
   request.headers[kProtocolHeader] = std::to_string(kProtocolVersion);
   const Instant began = host_->Now();
-  Backoff pauses(25ms, 1s);
+  Backoff pauses(kPauseBeforeRetry / 8, kSlowPoll);
   bool timed_out = false;
   size_t distrusted = 0;
   bool told = reader != nullptr || !options_.on_delay;
@@ -115,11 +113,11 @@ Task<HttpResponse> ApiClient::Repeat(HttpRequest request, Duration patience, Pat
     co_await FavourOneThatAnswers();
     const size_t asked = favourite_;
     const Instant sent = host_->Now();
-    Result<HttpResponse> answer = co_await Try(http_.Send(options_.urls[asked], request, patience));
+    Result<HttpResponse> answer = co_await Try(http_.Send(options_.urls[asked], request, timeout));
     const bool passed_over = IsPassedOver(answer, options_.urls.size(), distrusted);
     if (!passed_over && Accept(answer.value(), asked, reader)) co_return std::move(answer.value());
     const Error failure = answer.ok() ? ErrorOf(answer.value()) : answer.error();
-    timed_out = timed_out || host_->Now() - sent >= patience;
+    timed_out = timed_out || host_->Now() - sent >= timeout;
     reached_ = reached_ || timed_out;
     if (reached_ && host_->Now() - began >= kDelayWorthTelling && !std::exchange(told, true)) {
       options_.on_delay(failure.what());
@@ -129,13 +127,13 @@ Task<HttpResponse> ApiClient::Repeat(HttpRequest request, Duration patience, Pat
     if (tries % options_.urls.size() != 0) continue;
     if (host_->Now() - began >= (reached_ ? retry_for : kFirstAnswerWithin)) throw Error(failure);
     // Asking a busy cluster again as impatiently would only keep it busy.
-    if (std::exchange(timed_out, false) && patience < kPatienceAmple) patience *= 2;
+    if (std::exchange(timed_out, false) && timeout < kAmpleTimeout) timeout *= 2;
     co_await host_->Sleep(pauses.Next());
   }
 }
 
-Task<nlohmann::json> ApiClient::SendForJson(HttpRequest request, Duration patience) {
-  const HttpResponse response = co_await Send(std::move(request), patience);
+Task<nlohmann::json> ApiClient::SendForJson(HttpRequest request, Duration timeout) {
+  const HttpResponse response = co_await Send(std::move(request), timeout);
   nlohmann::json body = nlohmann::json::parse(response.body, nullptr, false);
   if (body.is_discarded()) {
     throw Error(ErrorKind::kInvalid, "{} does not answer as an eshuf coordinator does",

@@ -24,7 +24,7 @@ struct ApiOptions {
   Network* secure = nullptr;  // As for HttpClient.
 
   // For how long a request is repeated while the cluster says that it is unavailable.
-  Duration retry_for = 60s;
+  Duration retry_for = kRestartMax;
 
   // Told why, once for each request that has been repeated for some seconds.
   std::function<void(std::string_view)> on_delay;
@@ -35,10 +35,10 @@ class ApiClient {
  public:
   ApiClient(Host& host, ApiOptions options);
 
-  // Sends the request with the token. After a 503 or a silence of `patience` it tries the next
+  // Sends the request with the token. After a 503 or a silence of `timeout` it tries the next
   // coordinator, so a request must be safe to repeat. A refusal for rate is waited out. Returns
   // any status below 400, redirects too, and throws the others as ErrorOf does.
-  Task<HttpResponse> Send(HttpRequest request, Duration patience = 15s);
+  Task<HttpResponse> Send(HttpRequest request, Duration timeout = kTransferTimeout);
 
   // As Send, for a read that has a patience of its own: it asks each coordinator only once, and
   // tells `patience` if one says that the epoch is being rebuilt.
@@ -56,14 +56,14 @@ class ApiClient {
   Task<nlohmann::json> Get(std::string path);
   Task<nlohmann::json> Post(std::string path, const nlohmann::json& body);
   Task<nlohmann::json> Delete(std::string path);
-  Task<nlohmann::json> SendForJson(HttpRequest request, Duration patience = 15s);
+  Task<nlohmann::json> SendForJson(HttpRequest request, Duration timeout = kTransferTimeout);
 
   [[nodiscard]] Host& host() const { return *host_; }
   [[nodiscard]] const std::string& url() const { return options_.urls[favourite_]; }  // In use.
   HttpClient& http() { return http_; }
 
  private:
-  Task<HttpResponse> Repeat(HttpRequest request, Duration patience, Patience* reader);
+  Task<HttpResponse> Repeat(HttpRequest request, Duration timeout, Patience* reader);
   bool Accept(const HttpResponse& response, size_t asked, Patience* reader);
   void LearnCoordinators(std::string_view addresses);
   Task<> FavourOneThatAnswers();

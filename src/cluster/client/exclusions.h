@@ -17,7 +17,7 @@ Task<nlohmann::json> SendExclusions(ApiClient& api, NumberSets by_name);
 // POST /v1/jobs with these lists. Long ones are sent only if no job of the team has them.
 Task<nlohmann::json> SubmitExcluding(ApiClient& api, nlohmann::json request, NumberSets by_name);
 
-// Those of a job with this mixture.
+// Fetches the long lists of excluded records of a job with this mixture.
 Task<NumberSets> FetchLongLists(ApiClient& api, std::string job, const pb::Mixture& mix);
 
 }  // namespace eshuf

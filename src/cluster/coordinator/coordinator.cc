@@ -9,7 +9,7 @@
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/cleanup/chores.h"
 #include "cluster/coordinator/context/context.h"
-#include "cluster/coordinator/context/shelf_keeper.h"
+#include "cluster/coordinator/context/mirror_keeper.h"
 #include "cluster/coordinator/probes/reach.h"
 #include "cluster/coordinator/restore/forced_starts.h"
 #include "cluster/coordinator/restore/revocations.h"
@@ -17,9 +17,9 @@
 #include "runtime/base/bytes.h"
 #include "runtime/base/task_group.h"
 #include "runtime/io/address.h"
+#include "runtime/net/connection_limiter.h"
 #include "runtime/net/handshake.h"
 #include "runtime/net/http_server.h"
-#include "runtime/net/lobby.h"
 
 namespace eshuf {
 namespace {
@@ -83,20 +83,20 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Disk& disk, Listener& rpc_lis
   // every step of a small job would begin with two round trips for a new one.
   rpc.set_spare_max(4096);
   RpcServer server(host, options.secret, 0, [&host] { return host.UnixSeconds(); });
-  Roster roster(host, server);
-  Scheduler scheduler(host, roster);
-  const Fleet fleet{host, rpc, roster, scheduler};
+  Membership membership(host, server);
+  Scheduler scheduler(host, membership);
+  const Fleet fleet{host, rpc, membership, scheduler};
   Catalog catalog(host, meta);
-  Shelves shelves(fleet, disk, server, options.address, options.all_addresses);
-  Documents documents(fleet, shelves);
-  Gatekeeper gatekeeper(host, roster.clock(), catalog.teams, options.secret);
+  DocumentMirrors mirrors(fleet, disk, server, options.address, options.all_addresses);
+  Documents documents(fleet, mirrors);
+  Gatekeeper gatekeeper(host, membership.clock(), catalog.teams, options.secret);
   Metrics counters;
   Router router(host, gatekeeper, counters,
                 std::min(kOpenRequestsMax, OpenRequestsMax(host.network())));
   CoordinatorContext coordinator{host,   disk,       fleet,  catalog,  documents,
                                  server, gatekeeper, router, counters, std::move(options)};
   ClusterIdentity identity(coordinator);
-  Board board(host, meta, roster);
+  Board board(host, meta, membership);
   const HostAndPort api{SplitAddress(coordinator.options.address).host,
                         SplitAddress(http_listener.address()).port};
   Presence presence(coordinator, board, JoinAddress(api));
@@ -121,7 +121,7 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Disk& disk, Listener& rpc_lis
 
   TaskGroup services(host);
   services.Spawn(identity.Run());
-  services.Spawn(roster.Run());
+  services.Spawn(membership.Run());
   services.Spawn(ServeMembership(coordinator));
   services.Spawn(ServeNotices(coordinator));
   services.Spawn(ServeReadiness(coordinator));
@@ -132,7 +132,7 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Disk& disk, Listener& rpc_lis
   services.Spawn(ServeMixtures(coordinator, presence));
   services.Spawn(ServeEvents(coordinator));
   services.Spawn(ServeGarbage(coordinator));
-  services.Spawn(KeepShelf(coordinator));
+  services.Spawn(KeepMirror(coordinator));
   services.Spawn(KeepExchangingRevocations(coordinator));
   services.Spawn(forced_starts.Run());
   services.Spawn(ResolveOldRoots(coordinator));

@@ -26,7 +26,7 @@ bool HasMachine(std::span<const Location> locations, Location of);
 size_t CountRacks(std::span<const Location> locations);
 size_t CountInRack(std::span<const Location> locations, uint64_t rack);
 
-// The same for the same machines in any order.
+// The hash does not depend on the order of the machines.
 uint64_t HashOfMachines(std::span<const Location> locations);
 
 // A block is lost when all its holders are, so the fewer different sets of holders there are, the
@@ -47,7 +47,7 @@ class Topology {
  public:
   struct Machine {
     Location location;
-    std::span<const size_t> workers;  // Their places in locations().
+    std::span<const size_t> workers;  // The workers' indexes in locations().
   };
   using Set = std::span<const Machine>;
   using Sets = boost::container::small_vector<Set, 4 * kSetsForEachMachine>;

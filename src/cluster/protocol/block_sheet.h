@@ -32,7 +32,7 @@ struct BlockPlace {
   boost::container::small_vector<WorkerId, 4> holders;
 };
 
-// It never changes, and its copies share the bytes. Reading a malformed one throws kCorrupt.
+// A sheet never changes, and its copies share the bytes. Reading a malformed one throws kCorrupt.
 class BlockSheet {
  public:
   BlockSheet(Columns blocks, Columns places);

@@ -23,7 +23,7 @@ struct SharedBytes {
   std::string_view view;
 };
 
-// It never changes, and its copies share the bytes.
+// A table never changes, and its copies share the bytes.
 class Columns {
  public:
   explicit Columns(SharedBytes stored);  // Throws kCorrupt.

@@ -20,6 +20,6 @@ constexpr uint64_t ExportsSetAsideMax(uint64_t memory_bytes) {
 }
 
 // A shard that gets no further for so long stands still.
-inline constexpr Duration kExportStandstill = 5s;
+inline constexpr Duration kExportStandstill = kTransferTimeout / 3;
 
 }  // namespace eshuf

@@ -2,16 +2,14 @@
 #pragma once
 
 #include <algorithm>
-#include <chrono>
 #include <cstdint>
 #include <string_view>
 
 #include "runtime/base/bytes.h"
+#include "runtime/base/times.h"
 #include "shuffle/memory_limits.h"
 
 namespace eshuf {
-
-inline constexpr std::chrono::milliseconds kHeartbeatInterval{500};
 
 // Where a worker's memory goes. What is left is for code, stacks, connections and bookkeeping.
 struct WorkerMemory {

@@ -8,34 +8,15 @@
 #include "cluster/protocol/coding.h"
 #include "cluster/protocol/digests.h"
 #include "records/codec/coded_record.h"
+#include "records/format/selection.h"
 #include "records/input/input.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/error.h"
+#include "runtime/base/error_codes.h"
 #include "runtime/io/host.h"
 
 namespace eshuf {
-namespace {
-
-// It passes on the records in chunks, while they are in the cache.
-pb::Block Describe(const RecordBatch& batch, const ByteSink& pass_on) {
-  RecordTally tally;
-  uint64_t passed = 0;
-  for (const uint32_t size : batch.sizes) {
-    tally.Add({batch.bytes.data() + tally.bytes(), size});
-    if (tally.bytes() - passed < kChunkBytes) continue;
-    pass_on(batch.bytes.substr(passed, tally.bytes() - passed));
-    passed = tally.bytes();
-  }
-  pass_on(batch.bytes.substr(passed));
-  pb::Block block;
-  *block.mutable_digest() = tally.Message();
-  block.mutable_blob()->set_size(batch.bytes.size() + batch.sizes.size_bytes());
-  return block;
-}
-
-}  // namespace
-
 uint64_t FrugalWindowBytes(WorkerMemory memory) {
   return std::clamp(memory.total_bytes / 128, 4 * kMiB, 8 * kMiB);
 }
@@ -67,19 +48,32 @@ uint64_t BlockBlobBytesMax(WorkerMemory memory) {
   return bytes + CodingBytesMax(records_max, bytes) + (records_max * sizeof(uint32_t));
 }
 
+pb::Block DescribeBlock(const RecordBatch& batch, const ByteSink& sink) {
+  RecordTally tally;
+  uint64_t passed = 0;
+  for (const uint32_t size : batch.sizes) {
+    tally.Add({batch.bytes.data() + tally.bytes(), size});
+    if (tally.bytes() - passed < kChunkBytes) continue;
+    sink(batch.bytes.substr(passed, tally.bytes() - passed));
+    passed = tally.bytes();
+  }
+  sink(batch.bytes.substr(passed));
+  sink(BytesOf(batch.sizes));
+  pb::Block block;
+  *block.mutable_digest() = tally.Message();
+  block.mutable_blob()->set_size(batch.bytes.size() + batch.sizes.size_bytes());
+  return block;
+}
+
 pb::Block DescribeBlock(const RecordBatch& batch) {
-  return Describe(batch, [](std::string_view /*records*/) {});
+  return DescribeBlock(batch, [](std::string_view /*bytes*/) {});
 }
 
 pb::Block DescribePlainBlock(const RecordBatch& batch) {
   uint32_t crc = 0;
-  pb::Block block = Describe(batch, [&](std::string_view records) { crc = Crc32(records, crc); });
-  block.mutable_blob()->set_crc(Crc32(BytesOf(batch.sizes), crc));
+  pb::Block block = DescribeBlock(batch, [&](std::string_view bytes) { crc = Crc32(bytes, crc); });
+  block.mutable_blob()->set_crc(crc);
   return block;
-}
-
-uint32_t PlainBlobCrc(const RecordBatch& batch) {
-  return Crc32(BytesOf(batch.sizes), Crc32(batch.bytes));
 }
 
 uint64_t CodedBlobBytesMax(const pb::Block& plain) {
@@ -131,6 +125,7 @@ pb::ReadCounts CountsOf(const UnitReader& reader) {
   counts.set_members_skipped(reader.skipped().members);
   counts.set_headers_skipped(reader.skipped().headers);
   counts.set_remainder_bytes_skipped(reader.skipped().remainder_bytes);
+  counts.set_records_filtered_out(reader.skipped().filtered_out);
   return counts;
 }
 
@@ -185,21 +180,27 @@ void RequireSamePart(const pb::UploadRequest& upload, const pb::PartSummary& arr
   if (same_records && same_places && (!arrived.cached() || sent.cached())) return;
   const std::string part =
       upload.parts() > 1 ? fmt::format("part {}/{} of ", upload.part(), upload.parts()) : "";
+  if (!HaveOneSelection(arrived.format(), sent.format())) {
+    throw Error(codes::kDatasetDiffers,
+                "{}dataset {} was added with another --where, or other renames. A dataset never "
+                "changes: choose another name, or remove it with `eshuf dataset rm`",
+                part, upload.dataset());
+  }
   if (same_records && arrived.cached()) {
-    throw Error(ErrorKind::kConflict,
+    throw Error(codes::kDatasetDiffers,
                 "{}dataset {} was added with --cache, so the cluster has one copy and still needs "
                 "its source. Choose another name, or remove it with `eshuf dataset rm`",
                 part, upload.dataset());
   }
   if (same_records) {
-    throw Error(ErrorKind::kConflict,
+    throw Error(codes::kDatasetDiffers,
                 "{}dataset {} was added --in-place, {}. Choose another name, or remove it with "
                 "`eshuf dataset rm`",
                 part, upload.dataset(),
                 sent.in_place() == 0 ? "so the cluster has no copy and still needs its files"
                                      : "from files with other paths or times");
   }
-  throw Error(ErrorKind::kConflict,
+  throw Error(codes::kDatasetDiffers,
               "{}dataset {} already exists with different records ({} of format {}). A dataset "
               "never changes: choose another name, or remove it with `eshuf dataset rm`",
               part, upload.dataset(), arrived.digest().records(), arrived.format().name());

@@ -44,10 +44,10 @@ uint64_t BlockBlobBytesMax(WorkerMemory memory);
 // The batch's digest, and the size of its blob if the records stay as they are.
 pb::Block DescribeBlock(const RecordBatch& batch);
 
-// The CRC of that blob.
-uint32_t PlainBlobCrc(const RecordBatch& batch);
+// The same. It gives `sink` that blob in pieces, while they are in the processor's cache.
+pb::Block DescribeBlock(const RecordBatch& batch, const ByteSink& sink);
 
-// Both in one pass over the memory.
+// The same with the CRC of that blob.
 pb::Block DescribePlainBlock(const RecordBatch& batch);
 
 // The most that the blob of that block has once its records are coded.

@@ -11,69 +11,76 @@ namespace eshuf {
 
 // An upload without a recorded part is abandoned when it has not been kept alive for this long, and
 // its blocks may then be deleted. One with a recorded part stays until it is removed.
-inline constexpr Duration kUploadIdleMax = 120s;
+inline constexpr Duration kUploadIdleMax = kOutageTolerated;
 
 // A load that has sent this much, and is then killed or meets a fault that may pass, keeps its
 // blocks for so long, so that it can be resumed.
 inline constexpr uint64_t kPausedLoadBytesMin = 100'000'000;
-inline constexpr Duration kPausedLoadLife = 6h;
+inline constexpr FixedDuration kPausedLoadLife = 6h;
 
 // A coordinator writes down at most this often that an upload, or one of its loads, is alive.
-inline constexpr Duration kUploadWritePeriod = 2s;
-inline constexpr Duration kLoadWritePeriod = 10s;
+inline constexpr Duration kUploadWritePeriod = 2 * kSlowPoll;
+inline constexpr Duration kLoadWritePeriod = 2 * kUpkeepPeriod;
 
 // A client gives its load up after this long without a renewal. A metadata store that was rolled
 // back would forget that the upload was abandoned, so the load remembers it too.
-inline constexpr Duration kLoadSilenceMax = 105s;
+inline constexpr Duration kLoadSilenceMax = kUploadIdleMax - kTransferTimeout;
 
 // A grant lasts for kUploadIdleMax, or only this long if each renewal must check a quota.
-inline constexpr std::chrono::seconds kGrantLifeUnderQuota = 8s;
+inline constexpr auto kGrantLifeUnderQuota =
+    std::chrono::floor<std::chrono::seconds>(8 * kSlowPoll);
 
 // A client renews this many times in the life of a grant, and sooner if a worker fails.
 inline constexpr int kRenewalsInAGrant = 4;
-inline constexpr Duration kRenewalGapMin = 500ms;
-inline constexpr Duration kRenewalPatience = 2500ms;
+inline constexpr Duration kRenewalGapMin = kHeartbeatInterval;
+inline constexpr Duration kRenewalTimeout = kCallTimeout / 2;
 
 // A load from a pipe looks this often for holders that are gone. Many parts must each ask less.
-constexpr Duration MendingPeriod(uint32_t parts) { return 4s * (1 + (parts / 100)); }
+constexpr Duration RereplicationPeriod(uint32_t parts) {
+  return 4 * kSlowPoll * (1 + (parts / 100));
+}
 
 // Any load renews this often, so that a machine that joins soon takes some of its work.
-constexpr Duration RenewalPeriod(uint32_t parts) { return MendingPeriod(parts) / 2; }
+constexpr Duration RenewalPeriod(uint32_t parts) { return RereplicationPeriod(parts) / 2; }
 
 // Before a cache is dealt out, each worker fetches filler from so many peers for so long. What
 // arrives during the warm-up does not count.
 inline constexpr int kLinkTestPeersMax = 12;
-inline constexpr Duration kLinkTestTime = 1s;
+inline constexpr FixedDuration kLinkTestTime = 1s;
 inline constexpr Duration kLinkWarmUp = kLinkTestTime / 4;
 
 // A worker that reads a file sends a step at least this often. A client waits so long for one, and
 // a coordinator, which has lost blocks read again, a little longer.
-inline constexpr Duration kUnitStepInterval = 500ms;
-inline constexpr Duration kUnitStepPatience = 3s;
-inline constexpr Duration kRereadStepPatience = 5s;
+inline constexpr Duration kUnitStepInterval = kHeartbeatInterval;
+inline constexpr Duration kUnitStepTimeout = 6 * kUnitStepInterval;
+inline constexpr Duration kRereadStepTimeout = 10 * kUnitStepInterval;
 
 // Work on a team's files asks this often whether its roots still stand. A worker that gets no
 // answer goes on for as long as a grant lasts.
-inline constexpr Duration kRootsRenewalPeriod = 500ms;
+inline constexpr Duration kRootsRenewalPeriod = kSlowPoll / 2;
 inline constexpr Duration kRootsUnconfirmedMax = kUploadIdleMax;
 
-// A disk stalls once its test has taken this long. A load's end waits for a new test, and so for
-// the one before it too, and for the news of a stall.
-inline constexpr std::chrono::seconds kDiskTestMax = 10s;
+// A load's end waits for a new test of a disk, and so for the one before it too, and for the news
+// of a stall.
 inline constexpr Duration kDiskProofMax = 3 * kDiskTestMax;
 
-// How long a coordinator waits for a worker to check some files.
-constexpr Duration CheckPatience(bool is_awaited) { return is_awaited ? 6s : 60s; }
+// A call on one of a worker's several disks fails after this. The disk is dropped 2 s later, before
+// the healer would replace the copies of the whole worker.
+inline constexpr std::chrono::seconds kDiskCallMax = 2 * kDiskTestMax;
 
-static_assert(4 * kUnitStepInterval < kUnitStepPatience &&
-              kUnitStepPatience <= kRereadStepPatience);
+// How long a coordinator waits for a worker to check some files.
+constexpr Duration CheckTimeout(bool is_awaited) {
+  return is_awaited ? 3 * kLookupTimeout : 6 * kDiskTestMax;
+}
+
+static_assert(4 * kUnitStepInterval < kUnitStepTimeout && kUnitStepTimeout <= kRereadStepTimeout);
 
 // The client gives up before the cluster can, even if its last renewal was not written down.
-static_assert(kLoadSilenceMax + kLoadWritePeriod + kRenewalPatience < kUploadIdleMax);
+static_assert(kLoadSilenceMax + kLoadWritePeriod + kRenewalTimeout < kUploadIdleMax);
 static_assert(kUploadWritePeriod <= kLoadWritePeriod);
 
 // The shortest grant outlasts one lost renewal.
-static_assert(kRenewalGapMin + (kGrantLifeUnderQuota / kRenewalsInAGrant) + (2 * kRenewalPatience) <
+static_assert(kRenewalGapMin + (kGrantLifeUnderQuota / kRenewalsInAGrant) + (2 * kRenewalTimeout) <
               kGrantLifeUnderQuota);
 
 }  // namespace eshuf

@@ -14,6 +14,7 @@
 #include "records/files/posix_files.h"
 #include "records/files/watchdog.h"
 #include "runtime/base/error.h"
+#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -52,7 +53,7 @@ std::optional<std::string> Resolve(const std::string& path) {
   if (path.starts_with(kS3)) return HasDotSegment(path) ? std::nullopt : std::optional(path);
   if (!path.starts_with('/')) return std::nullopt;
   // As a folder, so that a mount that hangs does not have its neighbours refused.
-  return AskWatched(path + '/', kFileCallPatience, [path] { return FollowLinks(path); });
+  return AskWatched(path + '/', kFileCallTimeout, [path] { return FollowLinks(path); });
 }
 
 // Whether the superuser, or this process's user, owns each link on the way.
@@ -78,7 +79,7 @@ bool IsUnder(const std::string& path, const std::string& root) {
 }
 
 Error Outside(std::string_view path, std::string_view team, std::string_view remark = "") {
-  return {ErrorKind::kDenied,
+  return {codes::kOutsideRoots,
           "{0} is not under the roots of team {1}{2}; an administrator can give it one with "
           "`eshuf team set {1} --root FOLDER`",
           path, team, remark};
@@ -150,7 +151,7 @@ std::string WithOldLinksResolved(const std::string& root) {
     return HasOnlyOwnLinks(parent) ? FollowLinks(parent) : std::nullopt;
   };
   const std::optional<std::string> resolved =
-      AskWatched(parent.string() + '/', kFileCallPatience, resolve);
+      AskWatched(parent.string() + '/', kFileCallTimeout, resolve);
   return resolved ? (*resolved / fs::path(root).filename()).string() : root;
 }
 

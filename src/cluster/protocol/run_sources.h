@@ -12,7 +12,7 @@
 namespace eshuf {
 
 struct ListedRun {
-  uint32_t source = 0;  // Its worker's place in the job's pb::Sources.
+  uint32_t source = 0;  // The index of the run's worker in the job's pb::Sources.
   SlotRange slots;
 
   auto operator<=>(const ListedRun&) const = default;
@@ -21,7 +21,7 @@ struct ListedRun {
 // The runs of one wave. No two overlap.
 struct RunList {
   uint64_t version = 0;
-  std::vector<ListedRun> runs;  // They take the least room in the order of their slots.
+  std::vector<ListedRun> runs;  // Runs take the least room in the order of their slots.
 };
 
 std::string PackRuns(const RunList& list);

@@ -14,7 +14,7 @@ namespace eshuf {
 class Score {
  public:
   // A worker that gets no work cannot show that it is well again, so its score just fades.
-  static constexpr Duration kHalfLife = 15s;
+  static constexpr Duration kHalfLife = kFaultMemory / 2;
   static constexpr double kMax = 12;
 
   [[nodiscard]] double At(Instant now) const {

@@ -23,14 +23,10 @@ uint64_t KeyBytesMax(const pb::ExchangeJob& job, uint32_t range_cells) {
 }  // namespace
 
 ExchangePlan PlanOf(const pb::ExchangeJob& job, const pb::RunTask& run) {
-  std::vector<CellRange> wanted;
-  for (const pb::CellRange& range : run.wanted().empty() ? job.wanted() : run.wanted()) {
-    wanted.push_back(CellsOf(range));
-  }
   return {.job_key = job.key(),
           .records = job.records(),
           .cells = job.cells(),
-          .wanted = CellFilter(wanted, job.cells(), DealOf(job)),
+          .wanted = CellFilter(WantedOf(job, run), job.cells(), DealOf(job)),
           .deal = DealOf(job),
           .mix = job.has_mix() ? std::make_shared<pb::MixRules>(job.mix()) : nullptr};
 }

@@ -7,48 +7,39 @@
 
 namespace eshuf {
 
-// Covers one lost packet, and a busy machine's scheduler.
-inline constexpr Duration kLateMargin = 250ms;
-
 // The one rule for heartbeats, pulls and tasks. `usual` is what their like take just now, so a
 // cluster that is busy all over has nothing late.
 constexpr Duration LateAfter(Duration usual) { return (usual * 3 / 2) + kLateMargin; }
 
 // A worker's silence is compared with that of the others, but with no less than this.
-inline constexpr Duration kUsualSilenceMin = 350ms;
-
-// A worker that has been silent for this long is taken for dead.
-inline constexpr Duration kDeadAfter = 2500ms;
+inline constexpr Duration kUsualSilenceMin = 7 * kHeartbeatInterval / 10;
 
 // A worker holds a driver's question about its tasks for this long, unless it has news.
-inline constexpr Duration kStatusWait = 400ms;
+inline constexpr Duration kStatusWait = 4 * kHeartbeatInterval / 5;
 
 // Even while it gathers its news, it answers once a task has got more waves than this.
 inline constexpr size_t kWavesUnreportedMax = 1;
 
 // How often a puller notes its late pulls, and a driver looks for what is late.
-inline constexpr Duration kReviewInterval = 100ms;
+inline constexpr Duration kReviewInterval = kFastPoll;
 
 // A source holds a pull of runs that are not made yet for this long.
-inline constexpr Duration kRunWait = 1s;
+inline constexpr Duration kRunWait = 2 * kDeadAfter / 5;
 
 // Each end of a pull gives it up once no byte has moved for this long.
-inline constexpr Duration kPullPatience = 15s;
+inline constexpr Duration kPullTimeout = kTransferTimeout;
 
 // A driver gives up a call to a worker after this long, and asks at least this often.
-inline constexpr Duration kTaskCallPatience = 3s;
-inline constexpr Duration kTaskPauseMax = 1s;
-
-// The wait before trying again what has failed, or looking again for a change.
-inline constexpr Duration kPauseBeforeRetry = 200ms;
+inline constexpr Duration kTaskCallTimeout = 3 * kPingTimeout;
+inline constexpr Duration kTaskPauseMax = kSlowPoll;
 
 // A job keeps off a worker for this long after a task has failed there.
-inline constexpr Duration kRestAfterFailure = 3s;
+inline constexpr Duration kRestAfterFailure = kDeadAfter + kHeartbeatInterval;
 
 // A worker drops a task, or a job's runs, when it has not heard of them for this long.
-inline constexpr Duration kTaskIdleMax = 10s;
-inline constexpr Duration kJobIdleMax = 20s;
-inline constexpr Duration kKeepAliveInterval = 4s;
+inline constexpr Duration kTaskIdleMax = 5 * kCoordinatorLease / 2;
+inline constexpr Duration kJobIdleMax = 2 * kTaskIdleMax;
+inline constexpr Duration kKeepAliveInterval = kJobIdleMax / 5;
 
 // A worker that is well is never late with its heartbeat or its answer.
 static_assert(LateAfter(kUsualSilenceMin) >= kHeartbeatInterval + kLateMargin);
@@ -61,7 +52,7 @@ static_assert(LateAfter(kRunWait) < kDeadAfter);
 static_assert(kRestAfterFailure > kDeadAfter);
 
 // A task outlasts a pause and two lost calls, and a job its tasks and three lost reminders.
-static_assert(kTaskIdleMax > kTaskPauseMax + (2 * kTaskCallPatience));
+static_assert(kTaskIdleMax > kTaskPauseMax + (2 * kTaskCallTimeout));
 static_assert(kJobIdleMax > kTaskIdleMax && kJobIdleMax > 4 * kKeepAliveInterval);
 
 }  // namespace eshuf

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -67,6 +68,29 @@ inline void UnpackWavesLacked(pb::TaskStatus& status, uint32_t waves) {
     lacks = ((bits[wave / 8] >> (wave % 8)) & 1) != 0;
     ++wave;
   }
+}
+
+// The ranges must ascend. A wide job has thousands, for each run of a wave that opens again.
+inline void SetWanted(pb::RunTask& run, std::span<const CellRange> places) {
+  run.clear_wanted_steps();
+  for (uint32_t end = 0; const CellRange range : places) {
+    run.add_wanted_steps(range.begin - std::exchange(end, range.end));
+    run.add_wanted_steps(range.size());
+  }
+}
+
+// Empty if the run is to hold all places.
+inline std::vector<CellRange> WantedOf(const pb::ExchangeJob& job, const pb::RunTask& run) {
+  std::vector<CellRange> places;
+  uint32_t end = 0;
+  for (int index = 1; index < run.wanted_steps_size(); index += 2) {
+    const uint32_t begin = end + run.wanted_steps(index - 1);
+    end = begin + run.wanted_steps(index);
+    places.push_back({.begin = begin, .end = end});
+  }
+  if (!places.empty()) return places;
+  for (const pb::CellRange& range : job.wanted()) places.push_back(CellsOf(range));
+  return places;
 }
 
 // Cuts `range` wherever one of `shares` equal shares of all `cells` ends.

@@ -18,7 +18,7 @@
 namespace eshuf {
 
 // For what every rank of a training run asks. Each of a rank's few requests may wait this long.
-inline constexpr Duration kPaceOfRanks = 50ms;
+inline constexpr Duration kPaceOfRanks = kFastPoll / 2;
 
 // For each key, one question is under way at a time. Those who arrive meanwhile share the next.
 // While they are shared, questions are also `pace` apart, however quickly they are answered.

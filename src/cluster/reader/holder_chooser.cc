@@ -8,7 +8,7 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kDistrust = 60s;
+constexpr Duration kDistrust = 2 * kFaultMemory;
 
 // At one worker on the reader's machine. Each read keeps a core busy at either end.
 constexpr size_t kNearReadsMin = 2;
@@ -21,7 +21,7 @@ constexpr int kRestPerReadTime = 16;
 // short. A link gets one read for each kWindowMin of the window.
 constexpr size_t kWindowMin = 8;
 constexpr size_t kWindowMax = 128;
-constexpr Duration kQueueing = 5ms;
+constexpr FixedDuration kQueueing = 5ms;
 
 // So many are under way even if few links have the data. Each then sends one while its disk
 // fetches the next.

@@ -10,7 +10,8 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kTick = 500ms;
+constexpr Duration kTick = kSlowPoll / 2;
+constexpr Duration kWaitUntold = 10 * kTick;
 
 Error GivingUp(Duration after, const std::string& cause) {
   return {ErrorKind::kUnavailable, "gave up after {:.0f} s: {}", Seconds(after), cause};
@@ -39,13 +40,18 @@ Task<> Patience::Persist(std::function<Task<>()> attempt, std::function<bool()> 
 // Bytes that arrive in an attempt that fails may arrive again in the next, so they earn no time.
 Task<> Patience::Repeat(const std::function<Task<>()>& attempt,
                         const std::function<bool()>& may_pass, std::string& cause) {
-  Backoff pauses(10ms, kTick);
+  Backoff pauses(kPauseBeforeRetry / 20, kTick);
+  const Instant began = host_->Now();
   for (std::optional<Instant> first_failure;;) {
     const Result<> tried = co_await Try(attempt());
     if (tried.ok()) co_return;
     const bool passing = tried.Is(ErrorKind::kUnavailable) || tried.Is(ErrorKind::kExhausted);
     if (!passing || (may_pass && !may_pass())) throw Error(tried.error());
     cause = tried.error().what();
+    if (on_wait_ && host_->Now() >= std::max(began + kWaitUntold, next_telling_)) {
+      next_telling_ = host_->Now() + (2 * kWaitUntold);
+      on_wait_(cause);
+    }
     if (!first_failure) {
       first_failure = host_->Now();
     } else if (host_->Now() - std::max(*first_failure, rebuilding_until_) >= limit_) {

@@ -7,6 +7,7 @@
 #include <functional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "cluster/reader/timing.h"
 #include "runtime/base/task.h"
@@ -21,6 +22,11 @@ inline constexpr const char* kRebuildingHeader = "eshuf-rebuilding";
 class Patience {
  public:
   Patience(Host& host, Duration limit) : host_(&host), limit_(limit) {}
+
+  // Is told why reads fail, every few seconds while they go on doing so.
+  void set_on_wait(std::function<void(const std::string& cause)> on_wait) {
+    on_wait_ = std::move(on_wait);
+  }
 
   void NoteBytes() { ++signs_of_life_; }  // Any thread may call this one.
   void NoteRebuilding();
@@ -41,6 +47,8 @@ class Patience {
   Duration limit_;
   std::atomic<uint64_t> signs_of_life_ = 0;
   Instant rebuilding_until_;
+  std::function<void(const std::string&)> on_wait_;
+  Instant next_telling_;
 };
 
 // What a read throws while it gets no copy. `rebuild_failure` is empty if none has failed.

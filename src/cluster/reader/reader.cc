@@ -445,11 +445,11 @@ Task<> EpochReader::ReadFromAny(const PlacedSegment& placed, Rest& rest) {
     std::rotate(peers.begin(), first, first + 1);
   }
   Duration silence = peers.size() > 1 ? kHolderSilenceMax : kSoleHolderSilenceMax;
-  if (last_hope) silence = kDefaultPatience;
+  if (last_hope) silence = kDefaultTimeout;
   // Two connections in a row may stay silent, and leave time to ask a coordinator.
   const Duration slow_max = peers.size() > 1 && !last_hope
                                 ? kHolderSilenceMax
-                                : std::min(kDefaultPatience, patience_.silence_max() * 2 / 5);
+                                : std::min(kDefaultTimeout, patience_.silence_max() * 2 / 5);
   Failover failover(
       fmt::format("records {} to {}", placed.first_position, placed.end_position() - 1),
       std::move(peers), {.stall = std::min(silence, chooser_.late_after()), .silence = silence});

@@ -53,7 +53,7 @@ struct EpochReaderOptions {
   // Whether a read waits for a copy, for as long as `patience` allows. If not, it fails once the
   // holders in a fresh page have failed, and the caller may wait with the reader's patience().
   bool waits = false;
-  Duration patience = kReadPatienceDefault;
+  Duration patience = OutageTolerated();
 
   // A worker's own store and id.
   BlobStore* store = nullptr;

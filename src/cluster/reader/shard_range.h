@@ -10,7 +10,7 @@
 
 namespace eshuf {
 
-// It follows from the bytes, so it is the same on every holder and after a rebuild.
+// The ETag follows from the bytes, so it is the same on every holder and after a rebuild.
 std::string ETagOf(uint32_t crc32, uint64_t bytes);
 
 HttpRange ChooseShardRange(const HttpRequest& request, const pb::ShardPlace& shard);

@@ -41,7 +41,7 @@ class Codebook {
   // All dictionaries stay in memory.
   explicit Codebook(pb::Coding coding);
 
-  // Those that find no room go to a scratch file on `disk`, and failing that are borrowed.
+  // Dictionaries that find no room go to a scratch file on `disk`, and failing that are borrowed.
   Codebook(pb::Coding coding, DictionaryRoom room, Disk& disk, DictionaryLender lender);
 
   std::shared_ptr<KeptDictionary> Add(std::string_view dictionary);

@@ -16,7 +16,6 @@ namespace eshuf {
 namespace {
 
 constexpr std::string_view kPrefix = "cluster-";
-constexpr Duration kStorePatience = 1s;
 
 std::optional<pb::FolderClaim> ClaimIn(const std::string& name) {
   std::vector<std::string> parts;
@@ -27,6 +26,21 @@ std::optional<pb::FolderClaim> ClaimIn(const std::string& name) {
   claim.mutable_marks()->set_secret(ParseWholeNumber<uint32_t>(parts[2], 16).value_or(0));
   claim.mutable_marks()->set_hosts(ParseWholeNumber<uint32_t>(parts[3], 16).value_or(0));
   return claim.cluster() == 0 ? std::nullopt : std::optional(claim);
+}
+
+std::string NameOf(const pb::FolderClaim& claim) {
+  if (claim.cluster() == 0) return "";
+  return fmt::format("{}{:016x}-{:08x}-{:08x}", kPrefix, claim.cluster(), claim.marks().secret(),
+                     claim.marks().hosts());
+}
+
+// The new name is safe before the old one goes. Of two, the later id counts.
+void Store(Disk& disk, const std::string& name) {
+  disk.Create(name)->Sync();
+  disk.SyncFolder("");
+  for (const std::string& other : disk.List("")) {
+    if (other != name && ClaimIn(other)) disk.Remove(other);
+  }
 }
 
 }  // namespace
@@ -46,21 +60,31 @@ Error ForeignFolder(const pb::FolderClaim& claim, std::string_view instead) {
           claim.process(), claim.cluster(), instead};
 }
 
-FolderIdentity::FolderIdentity(Host& host, Disk& disk, std::string process, pb::ClusterMarks marks)
-    : host_(&host), disk_(&disk), marks_(std::move(marks)) {
+pb::FolderClaim ClaimOf(Disk& disk) {
+  pb::FolderClaim latest;
   for (const std::string& name : disk.List("")) {
     auto claim = ClaimIn(name);
-    if (claim && claim->cluster() >= claim_.cluster()) claim_ = *std::move(claim);
+    if (claim && claim->cluster() >= latest.cluster()) latest = *std::move(claim);
   }
+  return latest;
+}
+
+void StoreClaim(Disk& disk, const pb::FolderClaim& claim) {
+  if (claim.cluster() > ClaimOf(disk).cluster()) Store(disk, NameOf(claim));
+}
+
+FolderIdentity::FolderIdentity(Host& host, DiskSet& disks, std::string process,
+                               pb::ClusterMarks marks)
+    : host_(&host), disks_(&disks), marks_(std::move(marks)) {
+  disks.TryEach([&](Disk& disk) {
+    pb::FolderClaim claim = ClaimOf(disk);
+    if (claim.cluster() > claim_.cluster()) claim_ = std::move(claim);
+  });
   stored_name_ = FileName();
   claim_.set_process(std::move(process));
 }
 
-std::string FolderIdentity::FileName() const {
-  if (claim_.cluster() == 0) return "";
-  return fmt::format("{}{:016x}-{:08x}-{:08x}", kPrefix, claim_.cluster(), claim_.marks().secret(),
-                     claim_.marks().hosts());
-}
+std::string FolderIdentity::FileName() const { return NameOf(claim_); }
 
 void FolderIdentity::Learn(uint64_t cluster) {
   if (cluster == 0) return;
@@ -74,7 +98,7 @@ void FolderIdentity::Learn(uint64_t cluster) {
 
 Task<pb::Empty> FolderIdentity::Adopt(const pb::ClusterId& cluster) {
   Learn(cluster.id());
-  if (FileName() != stored_name_) co_await WaitAtMost(*host_, stored_, kStorePatience);
+  if (FileName() != stored_name_) co_await WaitAtMost(*host_, stored_, kPingTimeout);
   co_return pb::Empty();
 }
 
@@ -82,18 +106,10 @@ Task<> FolderIdentity::KeepStored() {
   while (true) {
     while (FileName() == stored_name_) co_await learned_.Wait();
     const std::string name = FileName();
-    if ((co_await Try(host_->Offload([&] { Store(name); }))).ok()) stored_name_ = name;
+    const auto store = [&] { disks_->TryEach([&](Disk& disk) { Store(disk, name); }); };
+    if ((co_await Try(host_->Offload(store))).ok()) stored_name_ = name;
     stored_.NotifyAll();
-    if (stored_name_ != name) co_await host_->Sleep(kStorePatience);
-  }
-}
-
-// The new name is safe before the old one goes. Of two, the later id counts.
-void FolderIdentity::Store(const std::string& name) {
-  disk_->Create(name)->Sync();
-  disk_->SyncFolder("");
-  for (const std::string& other : disk_->List("")) {
-    if (other != name && ClaimIn(other)) disk_->Remove(other);
+    if (stored_name_ != name) co_await host_->Sleep(kPingTimeout);
   }
 }
 

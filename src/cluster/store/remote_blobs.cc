@@ -13,10 +13,10 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kStallPatience = 1500ms;
+constexpr Duration kStallTimeout = 3 * kPingTimeout / 2;
 
 // A blob takes several syncs, and a disk counts as failing only once one takes 10 s.
-constexpr Duration kPutPatience = 40s;
+constexpr Duration kPutTimeout = 4 * kDiskTestMax;
 
 }  // namespace
 
@@ -24,7 +24,7 @@ Task<> PutRemoteBlob(RpcClient& rpc, pb::Peer worker, const pb::Blob& blob,
                      std::span<const std::string_view> pieces) {
   pb::PutBlob request;
   *request.mutable_blob() = blob;
-  RpcClient::Call call = co_await rpc.Open(std::move(worker), kPutPatience);
+  RpcClient::Call call = co_await rpc.Open(std::move(worker), kPutTimeout);
   co_await call->Send(request);
   for (const std::string_view piece : pieces) co_await call->SendData(piece);
   pb::Empty done;
@@ -59,39 +59,37 @@ void RequireReadable(const Caller& caller, const pb::Blob& blob) {
 }
 
 Task<RpcClient::Call> OpenRemoteBlob(RpcClient& rpc, pb::Peer worker, const pb::Blob& blob,
-                                     uint64_t offset, uint64_t size, Duration patience,
-                                     bool is_step, Duration slack) {
+                                     uint64_t offset, uint64_t size, Duration timeout, bool is_step,
+                                     Duration slack) {
   pb::ReadBlob request;
   *request.mutable_blob() = blob;
   request.set_offset(offset);
   request.set_size(size);
   request.set_is_step(is_step);
   request.set_slack_ms(slack / 1ms);
-  RpcClient::Call call = co_await rpc.Open(std::move(worker), patience);
+  RpcClient::Call call = co_await rpc.Open(std::move(worker), timeout);
   co_await call->Send(request);
   co_return call;
 }
 
 RemoteBlobStream::RemoteBlobStream(RpcClient& rpc, pb::Blob blob, std::vector<pb::Peer> holders,
-                                   uint64_t offset, uint64_t size, Duration patience,
-                                   Duration slack)
+                                   uint64_t offset, uint64_t size, Duration timeout, Duration slack)
     : rpc_(&rpc),
       blob_(std::move(blob)),
       failover_(
           blob_.name(), std::move(holders),
-          {.stall = std::min(kStallPatience, patience / 3) + slack, .silence = patience + slack}),
+          {.stall = std::min(kStallTimeout, timeout / 3) + slack, .silence = timeout + slack}),
       slack_(slack),
       offset_(offset),
       left_(size) {}
 
 // Shortens `into` to what has come. The call is kept only if it has served.
-Task<> RemoteBlobStream::NextFrom(const pb::Peer& holder, Duration patience,
-                                  std::span<char>& into) {
+Task<> RemoteBlobStream::NextFrom(const pb::Peer& holder, Duration timeout, std::span<char>& into) {
   std::optional<RpcClient::Call> call = std::exchange(call_, std::nullopt);
   if (const std::optional<Error> failure = std::exchange(failure_, {})) throw Error(*failure);
   if (!call) {
     asked_ = step_bytes_ ? std::min(left_, step_bytes_()) : left_;
-    call.emplace(co_await OpenRemoteBlob(*rpc_, holder, blob_, offset_, asked_, patience,
+    call.emplace(co_await OpenRemoteBlob(*rpc_, holder, blob_, offset_, asked_, timeout,
                                          step_bytes_ != nullptr, slack_));
   }
   into = into.first((co_await call->channel().ReceiveFrame(into)).size());
@@ -105,8 +103,8 @@ Task<> RemoteBlobStream::NextFrom(const pb::Peer& holder, Duration patience,
 Task<std::string_view> RemoteBlobStream::Next(std::span<char> into) {
   if (left_ == 0) co_return {};
   into = into.first(std::min<uint64_t>(into.size(), left_));
-  const auto next = [&](const pb::Peer& holder, Duration patience) {
-    return NextFrom(holder, patience, into);
+  const auto next = [&](const pb::Peer& holder, Duration timeout) {
+    return NextFrom(holder, timeout, into);
   };
   co_await failover_.Run(next);
   co_return View(into);

@@ -37,7 +37,7 @@ void RequireReadable(const Caller& caller, const pb::Blob& blob);
 
 // One call for bytes [offset, offset + size) of a blob, which then come as frames.
 Task<RpcClient::Call> OpenRemoteBlob(RpcClient& rpc, pb::Peer worker, const pb::Blob& blob,
-                                     uint64_t offset, uint64_t size, Duration patience,
+                                     uint64_t offset, uint64_t size, Duration timeout,
                                      bool is_step = false, Duration slack = {});
 
 // Bytes [offset, offset + size) of a blob, from the first of `holders` that has them.
@@ -46,7 +46,7 @@ Task<RpcClient::Call> OpenRemoteBlob(RpcClient& rpc, pb::Peer worker, const pb::
 class RemoteBlobStream {
  public:
   RemoteBlobStream(RpcClient& rpc, pb::Blob blob, std::vector<pb::Peer> holders, uint64_t offset,
-                   uint64_t size, Duration patience = kDefaultPatience, Duration slack = {});
+                   uint64_t size, Duration timeout = kDefaultTimeout, Duration slack = {});
 
   // The next checked bytes, in the front of `into`, which has room for kFrameBytes or all that is
   // left. Empty at the end. Throws as Failover::Run does.
@@ -65,7 +65,7 @@ class RemoteBlobStream {
   [[nodiscard]] size_t holders_failed() const { return failover_.holders_failed(); }
 
  private:
-  Task<> NextFrom(const pb::Peer& holder, Duration patience, std::span<char>& into);
+  Task<> NextFrom(const pb::Peer& holder, Duration timeout, std::span<char>& into);
 
   RpcClient* rpc_;
   pb::Blob blob_;

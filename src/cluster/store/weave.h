@@ -71,7 +71,7 @@ class WeaveWriter {
   std::vector<WeaveMark> index_;  // Its last is that of `stretch_`.
   WeaveStretch stretch_;          // It has room for more than the next two count.
   size_t takes_ = 0;
-  size_t groups_ = 0;  // That have ended.
+  size_t groups_ = 0;  // The groups that have ended.
   uint64_t offset_ = 0;
   uint32_t group_bytes_ = 0;
   uint32_t crc_ = 0;

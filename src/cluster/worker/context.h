@@ -8,6 +8,7 @@
 #include "cluster/protocol/limits.h"
 #include "cluster/protocol/worker_state.h"
 #include "cluster/store/blob_store.h"
+#include "cluster/store/disk_set.h"
 #include "cluster/worker/coordinator_link.h"
 #include "runtime/base/memory.h"
 #include "runtime/base/tally.h"
@@ -18,12 +19,12 @@
 namespace eshuf {
 
 // How long a frame of a pool is held for a peer that moves no byte.
-inline constexpr Duration kFrameHoldPatience = 5s;
+inline constexpr Duration kFrameHoldTimeout = kTransferTimeout / 3;
 
 struct WorkerCounters {
   DiskSpace disk_space;      // As last seen. Asking the disk may hang.
-  std::string disk_failure;  // Of its last test.
-  bool disk_stalls = false;  // Its test is long overdue.
+  std::string disk_failure;  // Why the disk's last test failed.
+  bool disk_stalls = false;  // The disk's test is long overdue.
   uint64_t bytes_sent = 0;
   uint64_t bytes_spilled = 0;
   uint64_t recycled_bytes = 0;  // In scratch files that are kept for reuse.
@@ -40,7 +41,8 @@ struct WorkerCounters {
 
 struct WorkerContext {
   Host& host;
-  Disk& disk;
+  DiskSet& disks;
+  Disk& disk;  // The disks in use, as one.
   BlobStore& blobs;
   RpcClient& rpc;  // With the cluster's pass.
   RpcServer& server;

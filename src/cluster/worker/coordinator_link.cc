@@ -40,6 +40,7 @@ void CoordinatorLink::NoteAccepted(size_t index, const pb::HeartbeatReply& reply
   if (reply.has_disk_share_kept()) disk_share_kept_ = reply.disk_share_kept();
   if (reply.make_way()) make_way_until_ = host.Now() + (2 * kHeartbeatInterval);
   if (reply.rescues()) rescues_until_ = host.Now() + (2 * kHeartbeatInterval);
+  if (reply.pauses_jobs()) jobs_paused_until_ = host.Now() + (2 * kHeartbeatInterval);
   if (const int64_t time = reply.unix_seconds(); time != 0) {
     clock_offsets_[index] = (time * 1s) - host.Now().time_since_epoch();
   }
@@ -57,12 +58,12 @@ Task<> CoordinatorLink::SendHeartbeatsTo(size_t index,
   for (std::string failing;;) {
     pb::Heartbeat heartbeat = describe();
     heartbeat.set_score(score_.At(host.Now()));
-    heartbeat.set_is_twin(is_twin_);
+    heartbeat.set_is_duplicate(is_duplicate_);
     Result<pb::HeartbeatReply> reply =
-        co_await Try(rpc_->Ask<pb::HeartbeatReply>(peers_[index], heartbeat, 3s));
+        co_await Try(rpc_->Ask<pb::HeartbeatReply>(peers_[index], heartbeat, 3 * kPingTimeout));
     if (reply.Is(ErrorKind::kConflict)) NoteForeign(index, reply.error());
     if (reply.ok() && !reply.value().refusal().empty()) {
-      is_twin_ |= reply.value().is_twin();
+      is_duplicate_ |= reply.value().is_duplicate();
       if (refusing_.insert(index).second) host.Log("worker_refused", "{}", reply.value().refusal());
     } else if (reply.ok()) {
       NoteAccepted(index, reply.value());

@@ -42,7 +42,7 @@ class CoordinatorLink {
   // of another cluster.
   Task<> SendHeartbeats(std::function<pb::Heartbeat()> describe);
 
-  // It is given the cluster's id from each answer to a heartbeat.
+  // `learn` is given the cluster's id from each answer to a heartbeat.
   void set_on_cluster(std::function<void(uint64_t)> learn) { on_cluster_ = std::move(learn); }
 
   // Whether a coordinator takes another process for this worker, or is of another cluster. What it
@@ -55,8 +55,9 @@ class CoordinatorLink {
   // Whether a coordinator says that small jobs are arriving among large ones.
   [[nodiscard]] bool MustMakeWay() const { return rpc_->host().Now() < make_way_until_; }
 
-  // Whether jobs must leave the links to the healer. See HeartbeatReply.
+  // Whether jobs must leave most of the links to the healer, or all. See HeartbeatReply.
   [[nodiscard]] bool RescuesGoOn() const { return rpc_->host().Now() < rescues_until_; }
+  [[nodiscard]] bool JobsArePaused() const { return rpc_->host().Now() < jobs_paused_until_; }
 
   // See HeartbeatReply. Any thread may ask.
   [[nodiscard]] double disk_share_kept() const { return disk_share_kept_; }
@@ -64,7 +65,7 @@ class CoordinatorLink {
  private:
   template <typename Reply>
   Task<> AskOne(size_t index, const Message& request, Reply& reply) {
-    reply = co_await rpc_->Ask<Reply>(peers_[index], request, 5s);
+    reply = co_await rpc_->Ask<Reply>(peers_[index], request, kCallTimeout);
   }
 
   Task<> ThrowOnceSilent(size_t index);
@@ -78,9 +79,10 @@ class CoordinatorLink {
   size_t favourite_;
   std::vector<Instant> heard_at_;
   std::set<size_t> refusing_;
-  bool is_twin_ = false;
+  bool is_duplicate_ = false;
   Instant make_way_until_;
   Instant rescues_until_;
+  Instant jobs_paused_until_;
   Score score_;
   std::atomic<double> disk_share_kept_ = 0;
   std::vector<Duration> clock_offsets_;  // Each coordinator's Unix time less our Now().

@@ -16,7 +16,6 @@ namespace eshuf {
 namespace {
 
 constexpr const char* kFile = "finished";
-constexpr Duration kDiskPatience = 2s;
 constexpr size_t kSpareRanges = 64;
 
 struct IdRange {
@@ -73,7 +72,8 @@ class FinishedOwners {
     const Semaphore::Permit turn = co_await TakeTurn();
     if (known_ != saved_) {
       std::vector<IdRange> ranges = known_;
-      co_await worker_->host.Offload([&] { Save(worker_->disk, ranges); });
+      co_await worker_->host.Offload(
+          [&] { worker_->disks.TryEach([&](Disk& disk) { Save(disk, ranges); }); });
       saved_ = std::move(ranges);
     }
     co_return pb::Empty();
@@ -90,16 +90,17 @@ class FinishedOwners {
   }
 
  private:
-  // The first also reads the file.
+  // The first also reads the file, of which each disk has its own.
   Task<Semaphore::Permit> TakeTurn() {
     Semaphore::Permit turn =
-        co_await Within(worker_->host, kDiskPatience, "the disk", turns_.Acquire());
+        co_await Within(worker_->host, kLookupTimeout, "the disk", turns_.Acquire());
     if (!loaded_) {
+      std::vector<std::vector<IdRange>> files;
       co_await worker_->host.Offload([&] {
-        saved_ = Load(worker_->disk);
-        KeepRoom(worker_->disk, saved_);
+        worker_->disks.TryEach([&](Disk& disk) { KeepRoom(disk, files.emplace_back(Load(disk))); });
       });
-      std::ranges::copy(saved_, std::back_inserter(known_));
+      for (const auto& file : files) std::ranges::copy(file, std::back_inserter(known_));
+      if (std::ranges::count(files, files.front()) == std::ssize(files)) saved_ = files.front();
       known_ = Joined(std::move(known_));
       loaded_ = true;
     }

@@ -22,10 +22,16 @@ Task<> NoticeGiver::FollowHosts() {
 }
 
 Task<> NoticeGiver::Follow(size_t index) {
-  for (;; co_await host_->Sleep(kHeartbeatInterval)) co_await Call(index, kNodeCallPatience);
+  while (true) {
+    co_await Call(index, kNodeCallTimeout);
+    const LastCall& call = calls_[index];
+    const bool is_quiet =
+        call.answered && call.reply.stop() == 0 && state_ != pb::NodeStatus::LEAVING;
+    co_await host_->Sleep(is_quiet ? kQuietNodeInterval : kHeartbeatInterval);
+  }
 }
 
-Task<> NoticeGiver::Call(size_t index, Duration patience) {
+Task<> NoticeGiver::Call(size_t index, Duration timeout) {
   pb::Peer coordinator;
   coordinator.set_address(node_.coordinators[index]);
   pb::NodeStatus status;
@@ -34,8 +40,8 @@ Task<> NoticeGiver::Call(size_t index, Duration patience) {
   status.set_state(ClusterStops() ? pb::NodeStatus::PLAIN : state_);
   status.set_stop_heard(calls_[index].reply.stop());
   const Instant began = host_->Now();
-  auto reply = co_await Try(rpc_->Ask<pb::NodeStatusReply>(coordinator, status, patience));
-  calls_[index] = {began, reply.ok() ? reply.value() : pb::NodeStatusReply()};
+  auto reply = co_await Try(rpc_->Ask<pb::NodeStatusReply>(coordinator, status, timeout));
+  calls_[index] = {began, reply.ok() ? reply.value() : pb::NodeStatusReply(), reply.ok()};
   if (calls_[index].reply.stop() != 0) {
     if (!ClusterStops()) host_->Log("cluster_stopping", "SIGTERM is a plain stop for ten minutes");
     plain_stop_until_ = std::max(plain_stop_until_, began + kPlainStopWithin);

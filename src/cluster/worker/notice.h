@@ -38,10 +38,11 @@ class NoticeGiver {
   struct LastCall {
     std::optional<Instant> began;
     pb::NodeStatusReply reply;  // Empty if the call failed.
+    bool answered = false;
   };
 
   Task<> Follow(size_t index);
-  Task<> Call(size_t index, Duration patience);
+  Task<> Call(size_t index, Duration timeout);
   Task<> UntilFree();
   Task<std::string> WhatIsAwaited();
 

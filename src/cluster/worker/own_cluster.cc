@@ -14,7 +14,7 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kPatience = 3s;
+constexpr Duration kTimeout = 3 * kPingTimeout;
 constexpr size_t kProbesMax = 16;
 
 // Throws once all the coordinators have refused, since one alone may have gone to another cluster.
@@ -22,9 +22,9 @@ Task<> AskUntilAnswered(RpcClient& rpc, std::string address, pb::FolderClaim cla
                         std::set<std::string>& not_refusing) {
   pb::Peer peer;
   peer.set_address(std::move(address));
-  Backoff pauses(20ms, kHeartbeatInterval / 2);
+  Backoff pauses(kPauseBeforeRetry / 10, kHeartbeatInterval / 2);
   for (std::string failing;; co_await rpc.host().Sleep(pauses.Next())) {
-    const auto answer = co_await Try(rpc.Ask<pb::ClusterId>(peer, claim, kPatience));
+    const auto answer = co_await Try(rpc.Ask<pb::ClusterId>(peer, claim, kTimeout));
     if (answer.ok()) co_return;
     if (answer.Is(ErrorKind::kConflict)) not_refusing.erase(peer.address());
     if (not_refusing.empty()) throw Error(answer.error());
@@ -42,8 +42,8 @@ Task<> AnswerMeanwhile(const HttpRequest& request, HttpReply& reply) {
 
 }  // namespace
 
-Task<> AwaitOwnCluster(Host& host, Disk& disk, Listener& http_listener, WorkerOptions options) {
-  const FolderIdentity folder(host, disk, options.name, pb::ClusterMarks());
+Task<> AwaitOwnCluster(Host& host, DiskSet& disks, Listener& http_listener, WorkerOptions options) {
+  const FolderIdentity folder(host, disks, options.name, pb::ClusterMarks());
   if (folder.claim().cluster() == 0) co_return;
   RpcClient rpc(host, MakeClusterPass(options.secret), options.address, 1);
   std::set<std::string> not_refusing(options.coordinators.begin(), options.coordinators.end());

@@ -1,6 +1,7 @@
 // A worker's services. Each registers its handlers before it first waits, and runs until cancelled.
 #pragma once
 
+#include "cluster/store/folder_identity.h"
 #include "cluster/worker/context.h"
 #include "runtime/base/task.h"
 #include "runtime/io/network.h"
@@ -9,14 +10,15 @@ namespace eshuf {
 
 Task<> ServeBlobs(WorkerContext& worker);
 Task<> ServeDiskSpeed(WorkerContext& worker);
-Task<> ServeStock(WorkerContext& worker);
+Task<> ServeSummary(WorkerContext& worker);
 Task<> ServeExchange(WorkerContext& worker);
 Task<> ServeLoads(WorkerContext& worker);
 Task<> ServeReads(WorkerContext& worker, Listener& http_listener);
 Task<> ServeRevocations(WorkerContext& worker);
 Task<> ServeFinishedOwners(WorkerContext& worker);
 Task<> CollectGarbage(WorkerContext& worker);
+Task<> RemoveDuplicates(WorkerContext& worker);  // This one ends after one round.
 Task<> ScrubBlobs(WorkerContext& worker);
-Task<> TestDisk(WorkerContext& worker);
+Task<> TestDisks(WorkerContext& worker, const FolderIdentity& folder);
 
 }  // namespace eshuf

@@ -1,13 +1,16 @@
 #include "cluster/worker/worker.h"
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "cluster/protocol/echo.pb.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/timing.h"
 #include "cluster/store/folder_identity.h"
+#include "cluster/store/worker_identity.h"
 #include "cluster/worker/context.h"
+#include "cluster/worker/disks.h"
 #include "cluster/worker/services.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/checksum.h"
@@ -16,74 +19,11 @@
 namespace eshuf {
 namespace {
 
-constexpr const char* kIdentityFile = "identity";
-constexpr const char* kIdentityDraft = "identity.new";
-
-// Of the whole folder. A later eshuf's blobs would look damaged to this one, which would drop them.
-constexpr uint32_t kFolderVersion = 7;
-constexpr uint32_t kFirstWithTheseBlobs = 2;
-
-// Followed by a number, it names an empty file that versions above 3 leave, so that an earlier one
-// knows their folder even if the identity is damaged.
-constexpr std::string_view kVersionMark = "version-";
-
-// These bytes stay the same in every version.
-struct Identity {
-  WorkerId id;
-  uint32_t folder_version;
-  uint32_t crc;
-
-  [[nodiscard]] uint32_t Checksum() const {
-    return Crc32(BytesOf(std::span(this, 1)).substr(0, sizeof(Identity) - sizeof crc));
-  }
-};
-
-// The file is replaced whole, so that a crash never costs a worker its id.
-void WriteIdentity(Disk& disk, WorkerId id) {
-  Identity identity{.id = id, .folder_version = kFolderVersion};
-  identity.crc = identity.Checksum();
-  disk.Create(fmt::format("{}{}", kVersionMark, kFolderVersion))->Sync();
-  const std::unique_ptr<File> file = disk.Create(kIdentityDraft);
-  file->Write(0, BytesOf(std::span(&identity, 1)));
-  file->Sync();
-  disk.Rename(kIdentityDraft, kIdentityFile);
-  disk.SyncFolder("");
-}
-
 // Jobs take blocks in the order of their workers' ids. Those of one host begin alike, so that its
 // blocks can share a run.
 WorkerId NewId(Host& host, std::string_view address) {
   const uint64_t of_host = Crc32(HostOf(address));
   return WorkerId((of_host << 48) | (host.Random() >> 16) | 1);
-}
-
-// Without a good file, this is a new worker: coordinators then take all copies of the old one for
-// lost, which is never wrong. Throws kInvalid for a folder of a later version.
-WorkerId IdentityOf(Host& host, Disk& disk, std::string_view address, bool& is_new) {
-  Identity identity{};
-  try {
-    disk.Open(kIdentityFile)->Read(0, WritableBytesOf(std::span(&identity, 1)));
-  } catch (const Error& error) {
-    if (error.kind() != ErrorKind::kNotFound && error.kind() != ErrorKind::kCorrupt) throw;
-  }
-  is_new = identity.crc != identity.Checksum();
-  if (is_new) identity = {.id = NewId(host, address)};
-  for (const std::string& name : disk.List("")) {
-    if (!name.starts_with(kVersionMark)) continue;
-    const uint64_t marked = ParseWholeNumber(name.substr(kVersionMark.size())).value_or(0);
-    if (marked > kFolderVersion) identity.folder_version = marked;
-  }
-  try {
-    if (identity.folder_version < kFolderVersion) WriteIdentity(disk, identity.id);
-  } catch (const Error&) {
-    // A disk that is full or read-only still serves its blobs. A later start raises its version.
-    if (identity.folder_version < kFirstWithTheseBlobs) throw;
-  }
-  if (identity.folder_version > kFolderVersion) {
-    throw Error(ErrorKind::kInvalid, "the worker's folder has version {}, and needs a newer eshuf",
-                identity.folder_version);
-  }
-  return identity.id;
 }
 
 Task<> MeasureDiskSpace(WorkerContext& worker) {
@@ -96,7 +36,7 @@ Task<> MeasureDiskSpace(WorkerContext& worker) {
 // A disk that has not told its space for the first of these stalls. After the second it fails, or
 // jobs would be admitted on the strength of it.
 constexpr Duration kDiskStallsAfter = 2 * kDeadAfter;
-constexpr Duration kDiskHangsAfter = 30s;
+constexpr Duration kDiskHangsAfter = 3 * kDiskTestMax;
 
 // The wait is counted in rounds, so that a pause of the whole worker is not taken for it.
 Task<> WatchDiskSpace(WorkerContext& worker, Duration& disk_silence) {
@@ -139,6 +79,7 @@ pb::Heartbeat Describe(const WorkerContext& worker, const WorkerOptions& options
   heartbeat.set_unix_seconds(worker.host.UnixSeconds());
   heartbeat.set_disk_device(space.device);
   heartbeat.set_disk_recycled_bytes(worker.counters.recycled_bytes);
+  for (pb::DiskReport& disk : worker.disks.Reports()) *heartbeat.add_disks() = std::move(disk);
   heartbeat.set_blobs_damaged(worker.blobs.blobs_damaged());
   heartbeat.set_bytes_sent(worker.counters.bytes_sent);
   heartbeat.set_bytes_spilled(worker.counters.bytes_spilled);
@@ -159,7 +100,8 @@ struct EchoService {
   Task<pb::Echo> Answer(const pb::Echo& echo) {  // NOLINT(readability-make-member-function-const)
     pb::Echo answer = echo;
     if (const std::string& address = echo.address(); !address.empty()) {
-      const auto tried = co_await Try(Within(*host, 1s, address, host->network().Connect(address)));
+      const auto tried =
+          co_await Try(Within(*host, kPingTimeout, address, host->network().Connect(address)));
       answer.set_address_fails(!tried.ok());
     }
     co_return answer;
@@ -170,11 +112,20 @@ struct EchoService {
 
 }  // namespace
 
-Task<> RunWorker(Host& host, Disk& disk, Listener& rpc_listener, Listener& http_listener,
+Task<> RunWorker(Host& host, DiskSet& disks, Listener& rpc_listener, Listener& http_listener,
                  WorkerOptions options) {
-  FolderIdentity folder(host, disk, options.name, MarksOf(options.secret, options.coordinators));
-  bool folder_is_new = false;
-  const WorkerId id = IdentityOf(host, disk, options.address, folder_is_new);
+  // Without a stored id, this is a new worker: coordinators then take all copies of the old one for
+  // lost, which is never wrong.
+  const std::optional<WorkerId> stored_id = FindSharedWorkerId(disks.all());
+  const bool folder_is_new = !stored_id;
+  const WorkerId id = stored_id ? *stored_id : NewId(host, options.address);
+  Disk& disk = disks.joined();
+  FolderIdentity folder(host, disks, options.name, MarksOf(options.secret, options.coordinators));
+  if (disks.several()) {
+    AdmitDisks(disks, {.id = id, .claim = folder.claim()});
+  } else {
+    ClaimFolder(disk, id);
+  }
   const uint64_t incarnation = host.Random();
   const WorkerMemory memory = MemoryOfWorker(options.memory_bytes, options.url);
   MemoryPool work(memory.WorkBytes());
@@ -193,6 +144,7 @@ Task<> RunWorker(Host& host, Disk& disk, Listener& rpc_listener, Listener& http_
   server.Handle(echo, &EchoService::Answer);
   WorkerCounters counters{.disk_space = disk.Space()};
   WorkerContext worker{.host = host,
+                       .disks = disks,
                        .disk = disk,
                        .blobs = blobs,
                        .rpc = rpc,
@@ -215,13 +167,13 @@ Task<> RunWorker(Host& host, Disk& disk, Listener& rpc_listener, Listener& http_
   TaskGroup services(host);
   services.Spawn(folder.KeepStored());
   services.Spawn(ServeBlobs(worker));
-  services.Spawn(ServeStock(worker));
+  services.Spawn(ServeSummary(worker));
   services.Spawn(ServeExchange(worker));
   services.Spawn(ServeLoads(worker));
   services.Spawn(ServeReads(worker, http_listener));
   services.Spawn(ServeRevocations(worker));
   services.Spawn(ServeFinishedOwners(worker));
-  services.Spawn(TestDisk(worker));
+  services.Spawn(TestDisks(worker, folder));
   services.Spawn(ServeDiskSpeed(worker));
   services.Spawn(ScrubBlobs(worker));
   services.Spawn(WatchDiskSpace(worker, disk_silence));

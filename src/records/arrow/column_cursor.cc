@@ -7,7 +7,7 @@
 namespace eshuf {
 namespace {
 
-constexpr int64_t kLevelsAtOnce = 256;
+constexpr int64_t kLevelsAtOnce = 256;  // A power of two.
 
 template <typename Physical>
 class TypedCursor final : public ColumnCursor {
@@ -38,13 +38,48 @@ class TypedCursor final : public ColumnCursor {
     if (level_ < levels_) return false;
     level_ = value_ = 0;
     int64_t values = 0;
-    levels_ = reader_->ReadBatch(kLevelsAtOnce, definitions_.data(), repetitions_.data(),
-                                 values_.data(), &values);
+    // Batches of all flat columns then end at the same rows, wherever their pages end.
+    const int64_t wanted = 1 + ((levels_left_ - 1) & (kLevelsAtOnce - 1));
+    levels_ = reader_->ReadBatch(wanted, definitions_.data(), repetitions_.data(), values_.data(),
+                                 &values);
     levels_left_ -= levels_;
     if (levels_ == 0 && levels_left_ > 0) {
       throw parquet::ParquetException("it has fewer values than its footer says");
     }
     return levels_ == 0;
+  }
+
+  size_t RowsAtHand() override {
+    if (AtEnd()) throw parquet::ParquetException("it has fewer rows than its row group");
+    return levels_ - level_;
+  }
+
+  void AddSizes(std::span<uint64_t> sizes) const override {
+    const bool has_levels = leaf_->row_levels.back() > 0;
+    const int16_t* definition = &definitions_[level_];
+    const Value* value = values_.data() + value_;
+    for (uint64_t& size : sizes) {
+      if (has_levels) size += RowOutput::NumberBytes(leaf_->row_levels.at(*definition));
+      if (*definition++ == defined_) size += RowOutput::ValueBytes(*value++, *column_);
+    }
+  }
+
+  // It works on copies, since the compiler must assume that a store of bytes changes any member.
+  void CopyRows(std::span<RowOutput> rows) override {
+    const std::span<const int16_t> row_levels = leaf_->row_levels;
+    const bool has_levels = row_levels.back() > 0;
+    const int16_t defined = defined_;
+    const int16_t* definition = &definitions_[level_];
+    const Value* value = values_.data() + value_;
+    for (RowOutput& stored : rows) {
+      RowOutput row = stored;
+      const int16_t level = *definition++;
+      if (has_levels) row.PutNumber(row_levels[level]);  // AddSizes has checked it.
+      if (level == defined) row.PutValues(std::span(value++, 1), *column_);
+      stored = row;
+    }
+    level_ += std::ssize(rows);
+    value_ = value - values_.data();
   }
 
  private:
@@ -98,6 +133,11 @@ class RepeatingCursor final : public ColumnCursor {
     return 1;
   }
 
+  void AddSizes(std::span<uint64_t> sizes) const override {
+    for (uint64_t& size : sizes)
+      size += 1 + (text_ ? RowOutput::NumberBytes(text_->size()) + text_->size() : 0);
+  }
+
  private:
   std::optional<std::string> text_;
 };
@@ -111,6 +151,10 @@ class CountingCursor final : public ColumnCursor {
     row.PutBytes(&next_, sizeof next_);
     next_ += step_;
     return 1;
+  }
+
+  void AddSizes(std::span<uint64_t> sizes) const override {
+    for (uint64_t& size : sizes) size += 1 + sizeof next_;
   }
 
  private:

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "records/arrow/limited_pool.h"
@@ -31,6 +32,14 @@ class ColumnCursor {
   virtual int16_t CopyRow(RowOutput& row) = 0;
 
   virtual bool AtEnd() { return true; }
+
+  // The rest takes several rows at once, and is only for a column of which IsFlat holds.
+  // How many rows the next two may be given: at least one.
+  virtual size_t RowsAtHand() { return SIZE_MAX; }
+  virtual void AddSizes(std::span<uint64_t> sizes) const = 0;
+  virtual void CopyRows(std::span<RowOutput> rows) {
+    for (RowOutput& row : rows) CopyRow(row);
+  }
 };
 
 }  // namespace eshuf

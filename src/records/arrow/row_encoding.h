@@ -6,6 +6,7 @@
 #include <parquet/types.h>
 
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <cstring>
 #include <span>
@@ -43,6 +44,21 @@ class RowOutput {
   void PutNumber(uint32_t number) {
     for (; number >= 0x80; number >>= 7) *Advance(1) = static_cast<char>(number | 0x80);
     *Advance(1) = static_cast<char>(number);
+  }
+
+  static size_t NumberBytes(uint32_t number) {
+    return number < 0x80 ? 1 : (std::bit_width(number) + 6) / 7;
+  }
+
+  template <typename T>
+  static uint64_t ValueBytes(const T& value, const parquet::ColumnDescriptor& column) {
+    if constexpr (std::is_same_v<T, parquet::ByteArray>) {
+      return NumberBytes(value.len) + value.len;
+    } else if constexpr (std::is_same_v<T, parquet::FixedLenByteArray>) {
+      return column.type_length();
+    } else {
+      return sizeof value;
+    }
   }
 
   template <typename T>
@@ -91,7 +107,7 @@ class RowInput {
   [[nodiscard]] size_t left() const { return rest_.size(); }
 
   static void Expect(bool valid) {
-    if (!valid) throw Error(ErrorKind::kCorrupt, "a record is no row of this Parquet schema");
+    if (!valid) Refuse();
   }
 
   const uint8_t* TakeBytes(size_t count) {
@@ -101,7 +117,7 @@ class RowInput {
     return reinterpret_cast<const uint8_t*>(bytes);
   }
 
-  uint32_t TakeNumber() {
+  [[gnu::always_inline]] uint32_t TakeNumber() {
     uint32_t number = 0;
     for (int shift = 0;; shift += 7) {
       Expect(shift < 32);
@@ -111,7 +127,7 @@ class RowInput {
     }
   }
 
-  int16_t TakeLevel(int16_t most) {
+  [[gnu::always_inline]] int16_t TakeLevel(int16_t most) {
     const uint32_t level = TakeNumber();
     Expect(level <= static_cast<uint32_t>(most));
     return static_cast<int16_t>(level);
@@ -135,6 +151,10 @@ class RowInput {
   }
 
  private:
+  [[noreturn, gnu::noinline]] static void Refuse() {
+    throw Error(ErrorKind::kCorrupt, "a record is no row of this Parquet schema");
+  }
+
   std::string_view rest_;
 };
 

@@ -37,6 +37,15 @@ class RowGroup {
   // the rows are cut into calls. Returns the rows that are left because it has too many nulls.
   [[nodiscard]] std::string_view Add(std::string_view rows);
 
+  // Whether AddAll may be used, and is quicker than Add.
+  static bool PrefersAll(std::span<const LeafPlan> plans);
+
+  // As one Add for each of the `slices` of these rows, and with the same result. It encodes a few
+  // columns at a time, since the encoders of many do not fit in the processor's cache together.
+  // Only Close may follow.
+  void AddAll(std::string_view rows, std::span<const uint32_t> sizes,
+              std::span<const uint64_t> slices);
+
   // After the last Add. Compresses what is left.
   void Close();
 
@@ -55,6 +64,8 @@ class RowGroup {
       return properties->compression(metadata->descr()->path());
     }
   };
+
+  void CloseColumn(Column& column);
 
   std::span<const LeafPlan> plans_;
   std::unique_ptr<parquet::FileMetaDataBuilder> footer_;

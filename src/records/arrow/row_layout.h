@@ -24,6 +24,9 @@ struct RowLeaf {
   int16_t shared_level = 0;
 
   bool old = false;  // As in version 1 of the encoding.
+
+  // Whether its part of each row is one level and at most one value, whatever other leaves hold.
+  [[nodiscard]] bool IsFlat() const { return list_level == kNoList && shared_level == 0; }
 };
 
 // Those of a top-level column, in the row's order.

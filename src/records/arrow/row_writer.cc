@@ -151,6 +151,7 @@ class RowWriter final : public ParquetWriter {
       : model_(header, codec),
         footer_(model_.EmptyFooter()),
         threads_(threads),
+        by_columns_(RowGroup::PrefersAll(model_.plans())),
         slice_bytes_(std::max(kSliceBytesMin, model_.plans().size() * kSliceBytesPerColumn)),
         file_(std::make_shared<MarkedFile>(file)) {
     PARQUET_THROW_NOT_OK(file_->Write(kParquetMagic));
@@ -162,14 +163,15 @@ class RowWriter final : public ParquetWriter {
       planned_.back() += size;
     }
     rows_ += std::ssize(sizes);
+    if (by_columns_) sizes_ahead_.insert(sizes_ahead_.end(), sizes.begin(), sizes.end());
     while (!bytes.empty()) {
       CHECK(!planned_.empty() && arrived_bytes_ < planned_.front());
       const std::string_view part = bytes.substr(0, planned_.front() - arrived_bytes_);
       arrived_bytes_ += part.size();
       bytes.remove_prefix(part.size());
       const bool ends_slice = arrived_bytes_ >= slice_bytes_ && arrived_bytes_ == planned_.front();
-      const bool stays = threads_ == 1 && ends_slice && draft_.bytes.empty();
-      if (threads_ > 1) draft_.bytes.reserve(kGroupBytes + (kGroupBytes / 8));
+      const bool stays = !KeepsRows() && ends_slice && draft_.bytes.empty();
+      if (KeepsRows()) draft_.bytes.reserve(kGroupBytes + (kGroupBytes / 8));
       if (!stays) draft_.bytes += part;
       if (ends_slice) EndSlice(stays ? part : draft_.bytes);
     }
@@ -192,6 +194,7 @@ class RowWriter final : public ParquetWriter {
     std::vector<std::unique_ptr<RowGroup>> groups;
     std::string bytes;
     std::vector<uint64_t> slices;
+    std::vector<uint32_t> sizes;  // Of its rows, only if they are encoded by columns.
 
     RowGroup& NextGroup(const Model& model) {
       if (!groups.empty()) groups.back()->Close();
@@ -199,6 +202,7 @@ class RowWriter final : public ParquetWriter {
     }
 
     void Encode(const Model& model, std::string_view rest) {
+      if (!sizes.empty()) NextGroup(model).AddAll(rest, sizes, std::exchange(slices, {}));
       for (const uint64_t size : slices) {
         std::string_view rows = rest.substr(0, size);
         if (!groups.empty()) rows = groups.back()->Add(rows);
@@ -211,13 +215,15 @@ class RowWriter final : public ParquetWriter {
     }
   };
 
-  // With one thread, it is encoded at once from `rows`.
+  [[nodiscard]] bool KeepsRows() const { return threads_ > 1 || by_columns_; }
+
+  // Unless the writer keeps rows, the slice is encoded at once from `rows`.
   void EndSlice(std::string_view rows) {
     RowInput::Expect(!model_.plans().empty());
     planned_.pop_front();
     group_bytes_ += arrived_bytes_;
     draft_.slices.push_back(std::exchange(arrived_bytes_, 0));
-    if (threads_ == 1) draft_.Encode(model_, rows);
+    if (!KeepsRows()) draft_.Encode(model_, rows);
     if (group_bytes_ >= kGroupBytes) EndGroup();
   }
 
@@ -227,6 +233,9 @@ class RowWriter final : public ParquetWriter {
       draft.groups.back()->Close();
       return draft;
     };
+    for (uint64_t left = by_columns_ ? group_bytes_ : 0; left > 0; sizes_ahead_.pop_front()) {
+      left -= draft_.sizes.emplace_back(sizes_ahead_.front());
+    }
     group_bytes_ = 0;
     const auto launch = threads_ > 1 ? std::launch::async : std::launch::deferred;
     encoding_.push_back(std::async(launch, finish, std::exchange(draft_, {})));
@@ -246,10 +255,12 @@ class RowWriter final : public ParquetWriter {
   Model model_;
   std::unique_ptr<parquet::FileMetaData> footer_;
   unsigned threads_;
+  bool by_columns_;
   uint64_t slice_bytes_;
   std::shared_ptr<MarkedFile> file_;
   int64_t rows_ = 0;
-  std::deque<uint64_t> planned_;  // Sizes of slices. The first one's bytes are arriving.
+  std::deque<uint64_t> planned_;      // Sizes of slices. The first one's bytes are arriving.
+  std::deque<uint32_t> sizes_ahead_;  // From the first row of `draft_` on, if `by_columns_`.
   uint64_t arrived_bytes_ = 0;
   uint64_t group_bytes_ = 0;
   Draft draft_;
@@ -266,6 +277,8 @@ std::unique_ptr<ParquetWriter> ParquetWriter::Open(std::string_view header, Page
 
 uint64_t ParquetWriter::BytesPerThread(std::string_view header) {
   const Model model(header, PageCodec::kNone);
+  // Two writers then keep a group's rows and its pages, and have few columns' encoders at a time.
+  const bool by_columns = RowGroup::PrefersAll(model.plans());
   uint64_t bytes = 3 * kGroupBytes;
   bool tokens = false;
   for (const LeafPlan& plan : model.plans()) {
@@ -273,6 +286,7 @@ uint64_t ParquetWriter::BytesPerThread(std::string_view header) {
     bytes += kColumnOverheadBytes;
     if (plan.categories != nullptr) bytes += kCategoryOverhead * plan.categories->ByteSizeLong();
   }
+  if (by_columns) bytes = std::max(bytes, 9 * kGroupBytes / 2);
   return bytes + (tokens ? kVocabularyOverheadBytes : 0);
 }
 

@@ -56,9 +56,12 @@ TEST_F(Fields, AJsonValueIsTheSameHoweverItIsWritten) {
   EXPECT_EQ(IdOf(R"({"id":18446744073709551615})"), Value(kInteger, "18446744073709551615"));
 }
 
-TEST_F(Fields, OnlyTheFirstMemberOfTheTopLevelCounts) {
+TEST_F(Fields, OnlyTheLastMemberOfTheTopLevelCounts) {
   EXPECT_EQ(IdOf(R"({"a":{"id":1},"b":["id",2],"c":"id","":3,"i":4,"ids":5,"id":6,"id":7})"),
-            Value(kInteger, "6"));
+            Value(kInteger, "7"));
+  EXPECT_EQ(IdOf(R"({"id":"long","\u0069d":"","a":{"id":1},"b":NaN})"), Value(kString, ""));
+  EXPECT_EQ(IdOf(R"({"id":1,"id":[2]})").first, kOther);
+  EXPECT_EQ(IdOf(R"({"id":1,"a":tru,"id":2})").first, kMalformed);
   for (const char* line : {"{}", R"({"a":{"id":1}})", R"([{"id":1}])", R"("id")", "1", "null"}) {
     EXPECT_EQ(IdOf(line).first, kMissing) << line;
   }
@@ -66,8 +69,12 @@ TEST_F(Fields, OnlyTheFirstMemberOfTheTopLevelCounts) {
 
 TEST_F(Fields, OtherValuesAreToldApart) {
   EXPECT_EQ(IdOf(R"({"id":null})").first, kNull);
-  for (const std::string value :
-       {"1.0", "1e3", "18446744073709551616", "true", "[1]", "{}", "NaN"}) {
+  EXPECT_EQ(IdOf(R"({"id":NaN})").first, kNull);
+  EXPECT_EQ(IdOf(R"({"id":true})").first, kBoolean);
+  for (const std::string value : {"1.0", "1e3", "18446744073709551616", "-Infinity"}) {
+    EXPECT_EQ(IdOf(R"({"id":)" + value + '}').first, kFloat) << value;
+  }
+  for (const std::string value : {"[1]", "{}"}) {
     EXPECT_EQ(IdOf(R"({"id":)" + value + '}').first, kOther) << value;
   }
   EXPECT_EQ(IdOf(R"({'id':1})").first, kMalformed);

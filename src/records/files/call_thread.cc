@@ -27,7 +27,6 @@ using Call = std::shared_ptr<ThreadedCall::State>;
 
 // Stacks count against --memory, so they are small, and those of idle threads are soon given back.
 constexpr size_t kStackBytes = 128 * kKiB;
-constexpr std::chrono::seconds kIdleMax{1};
 
 class CallThreads {
  public:
@@ -85,7 +84,7 @@ class CallThreads {
       AnnounceEnd(*call);
       call.reset();
       lock.lock();
-      if (!inbox->filled.wait_for(lock, kIdleMax, [&] { return inbox->call != nullptr; })) {
+      if (!inbox->filled.wait_for(lock, kSlowPoll, [&] { return inbox->call != nullptr; })) {
         std::erase(idle_, inbox);
       }
       call = std::move(inbox->call);
@@ -112,7 +111,7 @@ ThreadedCall::ThreadedCall(std::function<void()> work) : state_(std::make_shared
   threads.Start(state_);
 }
 
-bool ThreadedCall::EndsWithin(std::chrono::seconds time) const {
+bool ThreadedCall::EndsWithin(Duration time) const {
   std::unique_lock lock(state_->mutex);
   return state_->ending.wait_for(lock, time, [this] { return state_->has_ended; });
 }

@@ -2,9 +2,10 @@
 // small file, so a thread whose call has returned is kept for a moment, for the next call.
 #pragma once
 
-#include <chrono>
 #include <functional>
 #include <memory>
+
+#include "runtime/base/times.h"
 
 namespace eshuf {
 
@@ -15,7 +16,7 @@ class ThreadedCall {
   explicit ThreadedCall(std::function<void()> work);
 
   // Whether the call has returned, and let go of what it owns.
-  [[nodiscard]] bool EndsWithin(std::chrono::seconds time) const;
+  [[nodiscard]] bool EndsWithin(Duration time) const;
 
   // For a call that has ended.
   void ThrowIfFailed() const;

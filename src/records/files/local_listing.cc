@@ -7,13 +7,22 @@
 #include <cerrno>
 #include <filesystem>
 #include <set>
+#include <unordered_set>
 #include <utility>
+#include <vector>
 
+#include "records/files/in_parallel.h"
 #include "records/files/posix_files.h"
+#include "runtime/base/bytes.h"
 #include "runtime/base/error.h"
 
 namespace eshuf {
 namespace {
+
+// Each file costs two calls, which on a network's file system are round trips.
+constexpr size_t kPathsAtOnce = 1000;
+constexpr size_t kPathsPerThread = 128;
+constexpr uint64_t kRoomForThreads = 256 * kMiB;
 
 bool HasWildcard(std::string_view text) { return text.find_first_of("*?[") != std::string::npos; }
 
@@ -26,21 +35,29 @@ std::optional<struct stat> StatusThroughLinks(const std::string& path) {
   return status;
 }
 
+struct stat StatusOfReadable(const std::string& path) {
+  const std::optional<struct stat> status = StatusThroughLinks(path);
+  if (!status) throw SystemError(ENOENT, path);
+  if (S_ISREG(status->st_mode) && faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) != 0) {
+    throw SystemError(errno, path);
+  }
+  return *status;
+}
+
 class Walk {
  public:
   explicit Walk(uint64_t bytes_max) : bytes_max_(bytes_max) {}
 
   // Adds a file, or all that is under a folder.
-  void Add(const std::string& path) {
-    const std::optional<struct stat> status = StatusThroughLinks(path);
-    if (!status) throw SystemError(ENOENT, path);
-    if (S_ISREG(status->st_mode)) {
-      if (faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) != 0) throw SystemError(errno, path);
-      if (!added_.contains(path) && listing_.Add(posix::Describe(path, *status), bytes_max_)) {
+  void Add(const std::string& path) { Add(path, StatusOfReadable(path)); }
+
+  void Add(const std::string& path, const struct stat& status) {
+    if (S_ISREG(status.st_mode)) {
+      if (!added_.contains(path) && listing_.Add(posix::Describe(path, status), bytes_max_)) {
         added_.insert(path);
       }
-    } else if (S_ISDIR(status->st_mode)) {
-      Inside(path, *status, [&] { AddMatches(path, "*", ""); });
+    } else if (S_ISDIR(status.st_mode)) {
+      Inside(path, status, [&] { AddMatches(path, "*", ""); });
     } else {
       throw Error(ErrorKind::kInvalid, "{}: a pipe or a device is read only if it is named", path);
     }
@@ -72,6 +89,7 @@ class Walk {
 
  private:
   void AddMatches(const std::string& folder, const std::string& wildcard, std::string_view rest) {
+    std::vector<std::string> due;
     posix::ForEachName(folder, [&](const std::string& name) {
       if (fnmatch(wildcard.c_str(), name.c_str(), 0) != 0) return;
       const std::string path = JoinPath(folder, name);
@@ -79,11 +97,24 @@ class Walk {
         std::error_code ignored;
         if (rest.empty() || std::filesystem::is_directory(path, ignored)) left_out_.insert(path);
       } else if (rest.empty()) {
-        Add(path);
+        due.push_back(path);
+        if (due.size() == PathsAtOnce()) AddAll(std::exchange(due, {}));
       } else {
         AddGlob(path, rest);
       }
     });
+    AddAll(due);
+  }
+
+  [[nodiscard]] size_t PathsAtOnce() const {
+    return bytes_max_ < kRoomForThreads ? 1 : kPathsAtOnce;
+  }
+
+  void AddAll(const std::vector<std::string>& paths) {
+    std::vector<struct stat> statuses(paths.size());
+    InParallel(paths.size(), 1 + (paths.size() / kPathsPerThread),
+               [&](size_t index) { statuses[index] = StatusOfReadable(paths[index]); });
+    for (size_t index = 0; index < paths.size(); ++index) Add(paths[index], statuses[index]);
   }
 
   void Inside(const std::string& folder, const struct stat& status, const auto& visit) {
@@ -98,7 +129,7 @@ class Walk {
 
   uint64_t bytes_max_;
   Listing listing_;
-  std::set<std::string> added_;  // A glob with `**` can reach one path in several ways.
+  std::unordered_set<std::string> added_;  // A glob with `**` can reach one path in several ways.
   std::set<std::string> left_out_;
   std::set<std::pair<dev_t, ino_t>> ancestors_;
 };

@@ -14,6 +14,7 @@
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
 #include "runtime/base/error.h"
+#include "runtime/base/times.h"
 
 namespace eshuf::posix {
 
@@ -21,8 +22,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::chrono::seconds kRemovalPatience{5};
-constexpr std::chrono::milliseconds kRemovalPause{10};
+constexpr Duration kRemovalTimeout = kDiskTestMax / 2;
+constexpr Duration kRemovalPause = kFastPoll / 10;
 
 // Repeats `call(bytes done)`, a read or a write, until `size` bytes are done or it gives none.
 size_t Repeat(const std::string& path, size_t size, const auto& call) {
@@ -210,7 +211,7 @@ void RemoveAll(const std::string& path) {
   std::error_code error;
   const Pinned pinned(path);
   // Others may still be adding and renaming files in it, or closing them.
-  const auto deadline = std::chrono::steady_clock::now() + kRemovalPatience;
+  const auto deadline = std::chrono::steady_clock::now() + kRemovalTimeout;
   while (true) {
     fs::remove_all(pinned.path(), error);
     if (!error) return;

@@ -73,7 +73,7 @@ class HungCalls {
     if (!around || IsAllClosed(*around, mount)) return;
     lock.unlock();
     ThreadedCall probe([all = *around] { AskServerOf(all); });
-    if (probe.EndsWithin(1s)) return;
+    if (probe.EndsWithin(kPingTimeout)) return;
     lock.lock();
     calls_.push_back(
         {.folder = *around, .mount = mount, .is_probe = true, .call = std::move(probe)});
@@ -127,16 +127,16 @@ HungCalls& AllHungCalls() {
   return calls;
 }
 
-void Run(const std::string& path, std::chrono::seconds patience, std::function<void()> work) {
+void Run(const std::string& path, std::chrono::seconds timeout, std::function<void()> work) {
   ThreadedCall call(std::move(work));
   try {
-    // Second by second, so that a pause of this process counts for little.
-    for (std::chrono::seconds waited = 1s; !call.EndsWithin(1s); ++waited) {
-      if (waited >= patience) {
+    // In steps, so that a pause of this process counts for little.
+    for (Duration waited = kSlowPoll; !call.EndsWithin(kSlowPoll); waited += kSlowPoll) {
+      if (waited >= timeout) {
         throw Error(ErrorKind::kUnavailable, "{}: its file system has not answered for {} s", path,
-                    patience.count());
+                    timeout.count());
       }
-      if (waited >= kFileCallPatience) ReadMonitor::Tell(waited);
+      if (waited >= kFileCallTimeout) ReadMonitor::Tell(waited);
     }
   } catch (...) {
     AllHungCalls().Add(path, std::move(call));
@@ -154,15 +154,15 @@ size_t SilentFoldersMax() {
   return std::clamp<size_t>(memory.rlim_cur / (10 * kMiB), kSilentFoldersSuspect, 64);
 }
 
-void CallWatched(const std::string& path, std::chrono::seconds patience,
+void CallWatched(const std::string& path, std::chrono::seconds timeout,
                  std::function<void()> call) {
   AllHungCalls().RefuseNear(path);
-  Run(path, patience, std::move(call));
+  Run(path, timeout, std::move(call));
 }
 
 void CloseWatched(const std::string& path, std::shared_ptr<void> file) noexcept {
   try {
-    Run(path, kFileCallPatience, [last = std::move(file)] {});
+    Run(path, kFileCallTimeout, [last = std::move(file)] {});
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): nobody needs it any more.
   }
 }

@@ -8,14 +8,16 @@
 #include <string>
 #include <utility>
 
+#include "runtime/base/times.h"
+
 namespace eshuf {
 
 // For one read or look-up. A task holds its memory meanwhile, which other teams may be waiting for.
-inline constexpr std::chrono::seconds kFileCallPatience{5};
+inline constexpr std::chrono::seconds kFileCallTimeout = kDiskTestMax / 2;
 
 // For calls that may have much to do: writing out, listing and removing. A ReadMonitor can end the
 // wait once it is longer than that for a read.
-inline constexpr std::chrono::seconds kLongCallPatience{120};
+inline constexpr std::chrono::seconds kLongCallTimeout = 12 * kDiskTestMax;
 
 // On one mount. It grows with the memory that the process may use.
 size_t SilentFoldersMax();
@@ -25,17 +27,16 @@ size_t SilentFoldersMax();
 // several folders of a mount hang, and either the file system itself does too or they are
 // SilentFoldersMax, so are all calls under the deepest folder that holds them all.
 // For a call on a folder itself, end `path` with a slash, or its neighbours would be refused.
-void CallWatched(const std::string& path, std::chrono::seconds patience,
-                 std::function<void()> call);
+void CallWatched(const std::string& path, std::chrono::seconds timeout, std::function<void()> call);
 
 // Lets go of what holds `path` open. If closing it hangs, that is left behind too.
 void CloseWatched(const std::string& path, std::shared_ptr<void> file) noexcept;
 
 // As CallWatched, for a call that returns a value.
 template <typename Call>
-auto AskWatched(const std::string& path, std::chrono::seconds patience, Call call) {
+auto AskWatched(const std::string& path, std::chrono::seconds timeout, Call call) {
   const auto answer = std::make_shared<decltype(call())>();
-  CallWatched(path, patience, [answer, call = std::move(call)] { *answer = call(); });
+  CallWatched(path, timeout, [answer, call = std::move(call)] { *answer = call(); });
   return std::move(*answer);
 }
 

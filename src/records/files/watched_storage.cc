@@ -36,15 +36,15 @@ class Watched {
 
   template <typename Open>
   Watched(std::string path, Open open) : path_(std::move(path)) {
-    Use(kFileCallPatience, [open](Shared& shared) { shared.file = open(); });
+    Use(kFileCallTimeout, [open](Shared& shared) { shared.file = open(); });
   }
   Watched(const Watched&) = delete;
   Watched& operator=(const Watched&) = delete;
   ~Watched() { CloseWatched(path_, std::move(shared_)); }
 
   template <typename Call>
-  void Use(std::chrono::seconds patience, Call call) {
-    CallWatched(path_, patience, [shared = shared_, call] { call(*shared); });
+  void Use(std::chrono::seconds timeout, Call call) {
+    CallWatched(path_, timeout, [shared = shared_, call] { call(*shared); });
   }
 
   // Throws if a call that was left behind may still be using it.
@@ -70,7 +70,7 @@ class WatchedReader final : public FileReader {
     while (done < bytes.size()) {
       const size_t wanted = std::min(kReadStepBytes, bytes.size() - done);
       file_.buffer().resize(wanted);
-      file_.Use(kFileCallPatience, [at = offset + done](auto& shared) {
+      file_.Use(kFileCallTimeout, [at = offset + done](auto& shared) {
         shared.buffer.resize(shared.file->Read(at, shared.buffer));
       });
       done += file_.buffer().copy(&bytes[done], wanted);
@@ -80,7 +80,7 @@ class WatchedReader final : public FileReader {
   }
 
   void CheckUnchanged() override {
-    file_.Use(kFileCallPatience, [](auto& shared) { shared.file->CheckUnchanged(); });
+    file_.Use(kFileCallTimeout, [](auto& shared) { shared.file->CheckUnchanged(); });
   }
 
  private:
@@ -91,7 +91,7 @@ class WatchedReader final : public FileReader {
 class SmallFileReader final : public FileReader {
  public:
   explicit SmallFileReader(const pb::InputFile& file)
-      : content_(AskWatched(file.path(), kFileCallPatience, [file] {
+      : content_(AskWatched(file.path(), kFileCallTimeout, [file] {
           const std::unique_ptr<FileReader> reader = LocalStorage().Open(file);
           std::string content(file.size(), '\0');
           content.resize(reader->Read(0, content));
@@ -116,17 +116,17 @@ class WatchedWriter final : public FileWriter {
   void Append(std::string_view bytes) override {
     for (size_t done = 0; done < bytes.size(); done += kWriteStepBytes) {
       file_.buffer() = bytes.substr(done, kWriteStepBytes);
-      file_.Use(kLongCallPatience, [](auto& shared) { shared.file->Append(shared.buffer); });
+      file_.Use(kLongCallTimeout, [](auto& shared) { shared.file->Append(shared.buffer); });
     }
   }
 
   void Commit() override {
-    file_.Use(kLongCallPatience, [](auto& shared) { shared.file->Commit(); });
+    file_.Use(kLongCallTimeout, [](auto& shared) { shared.file->Commit(); });
   }
 
   bool CommitUnlessTaken() override {
     const auto named = std::make_shared<bool>();
-    file_.Use(kLongCallPatience,
+    file_.Use(kLongCallTimeout,
               [named](auto& shared) { *named = shared.file->CommitUnlessTaken(); });
     return *named;
   }
@@ -138,11 +138,11 @@ class WatchedWriter final : public FileWriter {
 class WatchedLocal final : public Storage {
  public:
   Listing List(const std::string& path, uint64_t bytes_max) override {
-    return AskWatched(path + '/', kLongCallPatience,
+    return AskWatched(path + '/', kLongCallTimeout,
                       [path, bytes_max] { return LocalStorage().List(path, bytes_max); });
   }
   std::optional<pb::InputFile> Stat(const std::string& path) override {
-    return AskWatched(path, kFileCallPatience, [path] { return LocalStorage().Stat(path); });
+    return AskWatched(path, kFileCallTimeout, [path] { return LocalStorage().Stat(path); });
   }
   std::unique_ptr<FileReader> Open(const pb::InputFile& file) override {
     if (!file.stream() && file.size() <= kSmallFileBytes) {
@@ -156,17 +156,17 @@ class WatchedLocal final : public Storage {
     return std::make_unique<WatchedReader>(file);
   }
   std::vector<std::string> Names(const std::string& folder) override {
-    return AskWatched(folder + '/', kLongCallPatience,
+    return AskWatched(folder + '/', kLongCallTimeout,
                       [folder] { return LocalStorage().Names(folder); });
   }
   void MakeFolder(const std::string& path) override {
-    CallWatched(path + '/', kLongCallPatience, [path] { LocalStorage().MakeFolder(path); });
+    CallWatched(path + '/', kLongCallTimeout, [path] { LocalStorage().MakeFolder(path); });
   }
   std::unique_ptr<FileWriter> Create(const std::string& path) override {
     return std::make_unique<WatchedWriter>(path);
   }
   void Remove(const std::string& path) override {
-    CallWatched(path, kLongCallPatience, [path] { LocalStorage().Remove(path); });
+    CallWatched(path, kLongCallTimeout, [path] { LocalStorage().Remove(path); });
   }
 };
 
@@ -179,7 +179,7 @@ Storage& WatchedStorage() {
 
 void EvictWatched(const std::string& path, uint64_t offset) {
   if (&StorageFor(path) != &WatchedStorage()) return;
-  CallWatched(path, kFileCallPatience, [path, offset] {
+  CallWatched(path, kFileCallTimeout, [path, offset] {
     constexpr off_t kHugePageBytes = 2 * kMiB;  // Only pages that lie wholly in the range go.
     const off_t begin = static_cast<off_t>(offset) / kHugePageBytes * kHugePageBytes;
     const posix::OpenFile file(path, O_RDONLY | O_NONBLOCK);

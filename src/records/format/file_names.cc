@@ -89,9 +89,9 @@ bool IsJobLeftover(std::string_view path) {
     }
   }
   return name == "_SUCCESS" || name == "_metadata" || name == "_common_metadata" ||
-         name == kIndexName || name == kSourcesName || name == kDatasetCardName ||
-         name.starts_with("_started_") || name.starts_with("_committed_") ||
-         is_named(FolderOf(path), "_spark_metadata");
+         name == kIndexName || std::ranges::count(kOptionalNames, name) > 0 ||
+         name == kDatasetCardName || name.starts_with("_started_") ||
+         name.starts_with("_committed_") || is_named(FolderOf(path), "_spark_metadata");
 }
 
 }  // namespace eshuf

@@ -145,6 +145,17 @@ std::optional<std::string> SourcesText(const pb::Mixture& mix) {
   return text + "\n]}\n";
 }
 
+std::map<std::string_view, std::string> OptionalFiles(const pb::OutputPlan& plan) {
+  std::map<std::string_view, std::string> files;
+  if (auto text = SourcesText(plan.mix())) files[kSourcesName] = *std::move(text);
+  if (plan.format().extension() == "jsonl") {
+    files[kDuckDbRefusalName] =
+        "This is not JSON, so that DuckDB's read_json('DIR') fails rather than take the manifest\n"
+        "for the records. Use read_json('DIR/shard-*').\n";
+  }
+  return files;
+}
+
 void ReadSourcesText(std::string_view text, pb::Mixture& mix) {
   try {
     const auto root = nlohmann::json::parse(text);

@@ -1,7 +1,9 @@
 // What a finished epoch says about itself. It is the same wherever the epoch was shuffled.
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -18,6 +20,12 @@ inline constexpr std::string_view kOldManifestName = "manifest.json";  // Writte
 inline constexpr std::string_view kIndexName = "_index";
 inline constexpr std::string_view kSourcesName = "_sources";
 inline constexpr std::string_view kDatasetCardName = ".huggingface.yaml";
+// Given a folder, DuckDB's `read_json` reads its `*.json`, hidden or not, and so would take the
+// manifest for the records. It fails on this file, and shows its name. Nothing else reads it.
+inline constexpr std::string_view kDuckDbRefusalName =
+    ".give-duckdb-the-shards-not-the-folder.json";
+// Only some folders have these.
+inline constexpr std::array kOptionalNames = {kSourcesName, kDuckDbRefusalName};
 
 // What an unfinished output holds: that of one process, and that of an export.
 inline constexpr std::string_view kDraftName = ".eshuf-draft";
@@ -72,6 +80,9 @@ std::optional<pb::Mixture> MixWithStarts(const Manifest& manifest,
 // text of the file kSourcesName, with their fingerprints. No value if the manifest has no mixture,
 // or a fingerprint is unknown, as for an epoch of 0.5.0.
 std::optional<std::string> SourcesText(const pb::Mixture& mix);
+
+// The texts of those of kOptionalNames that this plan's folder has, by their names.
+std::map<std::string_view, std::string> OptionalFiles(const pb::OutputPlan& plan);
 
 // Gives the sources of `mix` the fingerprints in that text. Throws kInvalid.
 void ReadSourcesText(std::string_view text, pb::Mixture& mix);

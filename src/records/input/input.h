@@ -28,7 +28,7 @@ struct Inputs {
   uint64_t files_left_out = 0;
   // The paths of two tars that get new keys, have one name and belong to different inputs, if any.
   std::optional<std::pair<std::string, std::string>> namesakes_apart;
-  // By path, of the files and indexes that have links on their way. See FindRealPaths.
+  // By path, of the files and indexes that have links on their way. See IdentifyFiles.
   std::map<std::string, std::string> real_paths{};
   std::optional<Error> refusal{};    // By a rule, if that was deferred.
   std::vector<std::string> notes{};  // For the user, on how the files were understood.
@@ -36,7 +36,8 @@ struct Inputs {
 
 struct ListingOptions {
   RuleOptions rules{};
-  std::vector<std::string> columns{};  // Of Parquet, those to keep. All, if there are none.
+  std::vector<std::string> columns{};       // Of Parquet, those to keep. All, if there are none.
+  std::vector<pb::Selection> selections{};  // None, one for all paths, or one for each.
 
   // The rest keeps the listing within a command's memory.
   uint64_t bytes_max = UINT64_MAX;  // See FileListBytes.
@@ -51,6 +52,10 @@ struct ListingOptions {
       [](auto /*files*/, auto /*bytes*/) {};
 };
 
+// The options with what --columns and --where say. Throws kInvalid.
+ListingOptions Selecting(std::span<const std::string> columns, std::string_view where,
+                         ListingOptions options);
+
 // Expands folders and globs, and settles the format. `format_name` is --format, or empty.
 Inputs ListInputs(std::span<const std::string> paths, std::string_view format_name,
                   const ListingOptions& options = {});
@@ -64,7 +69,7 @@ void CountNamesakesWithinSources(Inputs& inputs,
                                  const std::set<const pb::InputFile*>& part_starts = {});
 
 // The format of `first` followed by `second`, for datasets and parts that are shuffled as one.
-// Throws kInvalid if they disagree.
+// It has the selection of one of them. Throws kInvalid if they disagree in anything else.
 pb::Format JoinFormats(const pb::Format& first, const pb::Format& second);
 
 // Whether equal records in these formats are the same data, for a load that is repeated.

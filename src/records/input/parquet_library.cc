@@ -8,13 +8,14 @@ void RequireArrow() { throw ArrowNeeded(); }
 pb::ParquetSchema ReadParquetSchema(const pb::InputFile& /*file*/,
                                     std::span<const std::string> /*folder_keys*/,
                                     std::span<const std::string> /*columns*/,
-                                    uint64_t* /*last_joint*/) {
+                                    const pb::Selection& /*selection*/,
+                                    ParquetFindings* /*findings*/) {
   throw ArrowNeeded();
 }
 
 void SettleSchema(pb::ParquetSchema& /*schema*/) { throw ArrowNeeded(); }
 
-std::unique_ptr<UnitReader> OpenParquetUnit(std::string_view /*header*/,
+std::unique_ptr<UnitReader> OpenParquetUnit(const pb::Format& /*format*/,
                                             const pb::InputUnit& /*unit*/,
                                             const ReadLimits& /*limits*/,
                                             std::span<char> /*buffer*/) {

@@ -10,6 +10,7 @@
 #include "records/format/file_names.h"
 #include "records/format/format_names.h"
 #include "records/format/parquet_header.h"
+#include "records/format/selection.h"
 #include "records/input/extent_reader.h"
 #include "records/input/parquet_library.h"
 #include "records/input/partitions.h"
@@ -98,29 +99,33 @@ void ForgetZones(pb::ParquetField& field) {
   for (pb::ParquetField& child : *field.mutable_children()) ForgetZones(child);
 }
 
-pb::ParquetSchema SchemaOfAll(std::span<const pb::InputFile> files, const Roots& roots,
+pb::ParquetSchema SchemaOfAll(const Inputs& inputs, const Roots& roots,
                               std::span<const std::string> columns, size_t at_once,
-                              std::optional<Evidence::JoinedFile>& joined_file) {
+                              Evidence& evidence) {
+  std::span<const pb::InputFile> files = inputs.files;
   pb::ParquetSchema joined;
   joined.set_no_rows(true);
   std::string first;
   while (!files.empty()) {
     std::vector<pb::ParquetSchema> schemas(std::min(files.size(), kSchemasAtOnce));
-    std::vector<uint64_t> joints(schemas.size());
-    InParallel(schemas.size(), std::min(at_once, RequestsAtOnce(files.front().path())),
-               [&](size_t i) {
-                 schemas[i] = ReadParquetSchema(
-                     files[i], FolderKeys(files[i].path(), roots, columns), columns, &joints[i]);
-               });
+    std::vector<ParquetFindings> found(schemas.size());
+    InParallel(
+        schemas.size(), std::min(at_once, RequestsAtOnce(files.front().path())), [&](size_t i) {
+          schemas[i] = ReadParquetSchema(files[i], FolderKeys(files[i].path(), roots, columns),
+                                         columns, SelectionOf(inputs.format, files[i]), &found[i]);
+        });
     for (size_t i = 0; i < schemas.size(); ++i) {
-      if (joints[i] > 0 && !joined_file) joined_file = {files[i].path(), joints[i]};
+      if (found[i].last_joint > 0 && !evidence.joined_parquet) {
+        evidence.joined_parquet = {files[i].path(), found[i].last_joint};
+      }
+      evidence.source_columns.insert(found[i].sources.begin(), found[i].sources.end());
       if (joined.no_rows()) first = files[i].path();
       if (files[i].accepted() && !joined.no_rows()) ForgetZones(*schemas[i].mutable_row());
       try {
         DropRowNumbersUnlessShared(joined, schemas[i]);
         JoinSchemas(joined, schemas[i]);
       } catch (const Error& error) {
-        throw Error(error.kind(), "{}: its schema differs from that of {}: {}", files[i].path(),
+        throw Error(error.code(), "{}: its schema differs from that of {}: {}", files[i].path(),
                     first, error.what());
       }
     }
@@ -149,10 +154,11 @@ void SettleParquet(std::span<const std::string> paths, std::string_view format_n
   Inspect(Stage::kParquetListed, options.rules, evidence, inputs);
   LeaveOutCompanions(inputs);
   inputs.format = ParseFormatName(kParquetName);
+  inputs.format.mutable_selections()->Assign(options.selections.begin(), options.selections.end());
   Inspect(Stage::kFormatKnown, options.rules, evidence, inputs);
   const size_t at_once = options.footers_at_once(inputs.files);
-  inputs.format.set_header(ParquetHeaderOf(
-      SchemaOfAll(inputs.files, Roots(paths), options.columns, at_once, evidence.joined_parquet)));
+  inputs.format.set_header(
+      ParquetHeaderOf(SchemaOfAll(inputs, Roots(paths), options.columns, at_once, evidence)));
   Inspect(Stage::kFootersRead, options.rules, evidence, inputs);
 }
 

@@ -35,7 +35,7 @@ std::string ContentReader::Lack() const {
     case FieldKind::kNull:
       return fmt::format("has null in `{}`", name);
     case FieldKind::kMalformed:
-      return fmt::format("is malformed or nested too deeply before the end of `{}`", name);
+      return fmt::format("is malformed or nested too deeply to tell its `{}`", name);
     default:
       return fmt::format("has neither a string nor an integer of up to 64 bits in `{}`", name);
   }

@@ -19,6 +19,7 @@
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
 #include "runtime/base/error.h"
+#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -81,8 +82,8 @@ void RemoveDraft(const std::string& draft) {
 
 // In the order in which they move up. The manifest is last: without it a folder is no output.
 std::vector<std::string> FilesOf(const std::string& manifest_json) {
-  std::vector<std::string> names = {std::string(kIndexName), std::string(kSourcesName),
-                                    std::string(kDatasetCardName)};
+  std::vector<std::string> names = {std::string(kIndexName), std::string(kDatasetCardName)};
+  names.insert(names.end(), kOptionalNames.begin(), kOptionalNames.end());
   std::ranges::move(ShardFileNames(ParseManifest(manifest_json)), std::back_inserter(names));
   names.emplace_back(kManifestName);
   return names;
@@ -165,7 +166,7 @@ void FolderDraft::CheckRenames() {
 void FolderDraft::CheckEmpty() const {
   for (const std::string& name : posix::Names(path_)) {
     if (name.starts_with(kDraftName) || name == "lost+found") continue;
-    throw Error(ErrorKind::kConflict,
+    throw Error(codes::kOutputNotEmpty,
                 "{}: the output folder is not empty (it holds {}), and is never overwritten", path_,
                 name);
   }
@@ -243,7 +244,8 @@ void FolderDraft::MoveUp() {
   moving_up_ = true;
   for (const std::string& name : FilesOf(ReadFile(JoinPath(draft_, kManifestName)).value_or(""))) {
     if (name == kManifestName) posix::SyncFolder(path_);
-    if (name == kSourcesName && !posix::Status(JoinPath(draft_, name))) continue;
+    if (std::ranges::count(kOptionalNames, name) > 0 && !posix::Status(JoinPath(draft_, name)))
+      continue;
     posix::Rename(JoinPath(draft_, name), JoinPath(path_, name));
   }
 }

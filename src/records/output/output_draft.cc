@@ -32,7 +32,7 @@ void OutputDraft::Commit(const pb::OutputPlan& plan, std::span<const pb::Written
   const Descriptions texts =
       WriteIndex(*index, folder(), plan, [&](uint64_t shard) { return shards[shard]; });
   index->Commit();
-  if (const auto text = SourcesText(plan.mix())) WriteFile(JoinPath(folder(), kSourcesName), *text);
+  for (const auto& [name, text] : OptionalFiles(plan)) WriteFile(JoinPath(folder(), name), text);
   WriteFile(JoinPath(folder(), kDatasetCardName), texts.card);
   WriteFile(JoinPath(folder(), kManifestName), texts.manifest);
   if (s3_) {

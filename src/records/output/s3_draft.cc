@@ -25,6 +25,7 @@
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
 #include "runtime/base/error.h"
+#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 
@@ -156,7 +157,7 @@ void S3Draft::Publish() {
 void S3Draft::CheckEmpty() const {
   for (const std::string& name : StorageFor(folder_).Names(folder_)) {
     if (name.starts_with(kDraftName)) continue;
-    throw Error(ErrorKind::kConflict,
+    throw Error(codes::kOutputNotEmpty,
                 "{}: the output folder is not empty (it holds {}), and is never overwritten",
                 folder_, name);
   }
@@ -168,8 +169,8 @@ void S3Draft::RemoveShards() const {
   if (FindManifest(folder_)) return;
   std::vector<S3Location> written;
   for (const std::string& name : storage.Names(folder_)) {
-    if (name.starts_with("shard-") || name == kIndexName || name == kSourcesName ||
-        name == kDatasetCardName) {
+    if (name.starts_with("shard-") || name == kIndexName ||
+        std::ranges::count(kOptionalNames, name) > 0 || name == kDatasetCardName) {
       written.push_back(S3Location::Parse(JoinPath(folder_, name)));
     }
   }

@@ -17,11 +17,15 @@ namespace {
 
 constexpr uint64_t kRecordBytesPerIndexByte = 4096;  // At least.
 
+// All passes over so many bytes find them in the processor's cache, but for the first.
+constexpr size_t kStepBytes = 256 * kKiB;
+
 }  // namespace
 
 class ShardWriter::State {
  public:
-  State(const std::string& folder, const pb::OutputPlan& plan, uint64_t shard, unsigned threads)
+  State(const std::string& folder, const pb::OutputPlan& plan, uint64_t shard, unsigned threads,
+        const ParquetOpener& open_parquet)
       : shard_(shard),
         records_(ShardRecords(plan, shard)),
         header_(ShardHeader(plan.format(), records_)),
@@ -32,7 +36,9 @@ class ShardWriter::State {
     file_->ExpectSize(plan.record_bytes() / plan.shards());
     if (IsParquet(plan.format())) {
       const PageCodec codec = plan.zstd() ? PageCodec::kZstd : PageCodec::kSnappy;
-      parquet_ = ParquetWriter::Open(plan.format().header(), codec, threads, *file_);
+      const std::string& header = plan.format().header();
+      parquet_ = open_parquet ? open_parquet(header, codec, *file_)
+                              : ParquetWriter::Open(header, codec, threads, *file_);
       return;
     }
     if (const std::string& format = plan.format().name(); IsMegatron(format)) {
@@ -44,11 +50,18 @@ class ShardWriter::State {
   }
 
   void Append(std::string_view bytes, std::span<const uint32_t> sizes) {
-    summer_.Add(bytes, sizes);
-    lone_cr_.Add(bytes);
-    if (parquet_) return parquet_->Append(bytes, sizes);
+    if (parquet_) {
+      summer_.Add(bytes, sizes);
+      return parquet_->Append(bytes, sizes);
+    }
+    summer_.Add({}, sizes);
     if (megatron_) megatron_->Add(sizes);
-    Write(bytes);
+    for (size_t done = 0; done < bytes.size(); done += kStepBytes) {
+      const std::string_view step = bytes.substr(done, kStepBytes);
+      summer_.Add(step, {});
+      lone_cr_.Add(step);
+      Write(step);
+    }
   }
 
   FileWriter& file() { return *file_; }
@@ -101,8 +114,8 @@ uint64_t ShardWriter::CompressorBytes(const pb::Format& format, bool zstd) {
 }
 
 ShardWriter::ShardWriter(const std::string& folder, const pb::OutputPlan& plan, uint64_t shard,
-                         unsigned threads)
-    : state_(std::make_unique<State>(folder, plan, shard, threads)) {}
+                         unsigned threads, const ParquetOpener& open_parquet)
+    : state_(std::make_unique<State>(folder, plan, shard, threads, open_parquet)) {}
 
 ShardWriter::~ShardWriter() = default;
 

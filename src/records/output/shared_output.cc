@@ -18,6 +18,7 @@
 #include "records/s3/open_uploads.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/crypto.h"
+#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -28,7 +29,7 @@ constexpr int kTriesMax = 10;
 size_t ShardsAtOnce(const std::string& folder) { return IsS3Url(folder) ? 64 : 1; }
 
 Error Occupied(const std::string& folder, std::string_view by) {
-  return {ErrorKind::kConflict,
+  return {codes::kOutputNotEmpty,
           "{}: the output folder is not empty (it holds {}), and is never overwritten", folder, by};
 }
 
@@ -251,7 +252,13 @@ std::vector<uint64_t> SharedOutput::Look() {
   });
   RequireOurs();  // So a file that still has its stamp is no other output's, and may be removed.
   // Once damaged shards are gone, only the card may be left to tell the schema.
-  if (IsParquet(plan_.format()) && IsFinished()) PublishCard();
+  if (IsParquet(plan_.format()) && IsFinished()) {
+    PublishCard();
+    RecallShards(folder(), plan_, manifest_, [&](const pb::WrittenShard& written) {
+      const uint64_t shard = written.shard();
+      index_offsets_[shard + 1] = index_offsets_[shard] + written.index().size();
+    });
+  }
   const std::vector<Known> known = Survey();
   for (uint64_t shard = 0; shard < plan_.shards(); ++shard) {
     // Its writer's note will tell whether the file can stay.
@@ -323,8 +330,8 @@ void SharedOutput::PublishCard() const {
   PublishText(kDatasetCardName, DatasetCardYaml(plan_.format(), manifest_, lone_cr));
 }
 
-void SharedOutput::PublishSources() const {
-  if (const auto text = SourcesText(plan_.mix())) PublishText(kSourcesName, *text);
+void SharedOutput::PublishOptionalFiles() const {
+  for (const auto& [name, text] : OptionalFiles(plan_)) PublishText(name, text);
 }
 
 void SharedOutput::PublishIndexFromNotes() const {
@@ -358,7 +365,7 @@ void SharedOutput::Finish() const {
   try {
     if (!was_finished) {
       PublishIndexFromNotes();
-      PublishSources();
+      PublishOptionalFiles();
       PublishCard();
       PublishText(kManifestName, ManifestJson(manifest_));
     }
@@ -369,7 +376,7 @@ void SharedOutput::Finish() const {
   Storage& storage = StorageFor(folder());
   if (was_finished) {
     FitIndexToShards();
-    PublishSources();
+    PublishOptionalFiles();
     PublishCard();
   }
   static_cast<void>(RemoveUnfinishedFiles());

@@ -32,7 +32,7 @@ class SharedOutput {
   // For those who write shards.
   [[nodiscard]] const Claim& claim() const { return claim_; }
 
-  // Where a shard's part of the index begins, except in Parquet.
+  // Where a shard's part of the index begins. For Parquet, it is as of the last Look.
   [[nodiscard]] uint64_t IndexOffset(uint64_t shard) const { return index_offsets_[shard]; }
 
   // Returns each shard's stamp (see shard_check.h), or 0 if it is still to be written. So is one
@@ -70,7 +70,7 @@ class SharedOutput {
   void Publish(std::string_view name, const std::function<void(FileWriter&)>& fill) const;
   void PublishText(std::string_view name, std::string_view text) const;
   void PublishCard() const;
-  void PublishSources() const;
+  void PublishOptionalFiles() const;
   void PublishIndexFromNotes() const;
   void FitIndexToShards() const;
   [[nodiscard]] bool RemoveUnfinishedFiles() const;

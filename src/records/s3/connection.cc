@@ -22,7 +22,7 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kPatienceAtTheEnd = 5s;
+constexpr Duration kTimeoutAtTheEnd = 5s;
 constexpr Duration kPauseFirst = 50ms;
 constexpr Duration kPauseMax = 10s;
 
@@ -179,7 +179,7 @@ std::string RegionIn(const HttpResponse& response) {
 // Throws once that has lasted too long.
 void EndureThrottling(const S3Location& location, const Error& error, Duration lasted) {
   if (lasted > kThrottlingMax) {
-    throw Error(error.kind(), "{}: {}, for {:.0f} s now", location.Url(), error.what(),
+    throw Error(error.code(), "{}: {}, for {:.0f} s now", location.Url(), error.what(),
                 Seconds(lasted));
   }
   if (lasted < kThrottlingWorthTelling || TheShared().told_of_throttling.exchange(true)) return;
@@ -223,7 +223,7 @@ bool S3Connection::EndWrites() {
   Shared& shared = TheShared();
   std::unique_lock lock(shared.mutex);
   shared.writes_ended = true;
-  return shared.writes_changed.wait_for(lock, kPatienceAtTheEnd, [&] {
+  return shared.writes_changed.wait_for(lock, kTimeoutAtTheEnd, [&] {
     return shared.writes_under_way == 0;
   }) && !shared.write_in_doubt;
 }
@@ -326,7 +326,7 @@ Task<HttpDownload> S3Connection::Ask(const S3Request& request, const S3Settings&
   }
   // Google's servers change this header before they check the signature.
   if (request.accepts_gzip) http.headers["accept-encoding"] = "gzip";
-  return transport_.Open(target, std::move(http), request.upload, settings, kS3Patience);
+  return transport_.Open(target, std::move(http), request.upload, settings, kS3Timeout);
 }
 
 Task<> S3Connection::Persist(const S3Location& location, std::function<Task<>()> attempt) {
@@ -355,7 +355,7 @@ Task<> S3Connection::Repeat(const S3Location& location, std::function<Task<>()> 
       const bool used_up = set ? failures >= *set : HasTriedEnough(failures, asked - failing_since);
       if (error.kind() != ErrorKind::kUnavailable || used_up ||
           (failures >= kAttemptsBeforeAnyAnswer && !TheShared().ever_answered)) {
-        throw Error(error.kind(), "{}: {}{}", location.Url(), error.what(),
+        throw Error(error.code(), "{}: {}{}", location.Url(), error.what(),
                     set && failures >= *set && error.kind() == ErrorKind::kUnavailable
                         ? " (AWS_MAX_ATTEMPTS allows no more)"
                         : "");

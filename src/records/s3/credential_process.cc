@@ -24,7 +24,7 @@
 namespace eshuf {
 namespace {
 
-constexpr std::chrono::seconds kPatience{60};
+constexpr std::chrono::seconds kTimeout{60};
 constexpr size_t kOutputBytesMax = 64 * kKiB;
 
 // A worker's memory limit is too small for a program such as the AWS CLI, so the shell lifts it.
@@ -82,7 +82,7 @@ pid_t Start(const std::string& command, int output) {
 
 // No value if the end does not come in time, or within kOutputBytesMax.
 std::optional<std::string> ReadToEnd(int pipe) {
-  const auto deadline = std::chrono::steady_clock::now() + kPatience;
+  const auto deadline = std::chrono::steady_clock::now() + kTimeout;
   std::string text;
   while (std::chrono::steady_clock::now() < deadline && text.size() <= kOutputBytesMax) {
     pollfd readable{.fd = pipe, .events = POLLIN};
@@ -106,7 +106,7 @@ std::string OutputOf(const std::string& command) {
   while (waitpid(pid, &status, 0) < 0 && errno == EINTR) {
   }
   if (!output) {
-    throw Failure(fmt::format("took over {} s, or printed too much", kPatience.count()));
+    throw Failure(fmt::format("took over {} s, or printed too much", kTimeout.count()));
   }
   if (WIFSIGNALED(status)) throw Failure(fmt::format("was ended by signal {}", WTERMSIG(status)));
   if (status != 0) throw Failure(fmt::format("exited with status {}", WEXITSTATUS(status)));

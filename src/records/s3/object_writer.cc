@@ -147,8 +147,10 @@ void ObjectWriter::StartPart() {
 // An MD5 costs as much as all else that is done to a part, so only a refusal asks for it.
 std::string ObjectWriter::PutPart(const Spool& spool, const std::string& sha256,
                                   const HttpQuery& query) {
-  const ReadMonitor monitor([this](Duration /*held_up*/) {
-    if (given_up_) throw Error(ErrorKind::kUnavailable, "{}: it was given up", location_.Url());
+  // A store may keep a part that ends after the abort, so a part that is going well is not cut off.
+  const ReadMonitor monitor([this](Duration held_up) {
+    if (!given_up_ || held_up == Duration()) return;
+    throw Error(ErrorKind::kUnavailable, "{}: it was given up", location_.Url());
   });
   while (true) {
     const bool with_md5 = parts_need_md5_;

@@ -82,7 +82,7 @@ class ObjectWriter {
   uint64_t part_bytes_ = S3PartBytes(0);
   bool unless_taken_ = false;
   std::atomic<bool> parts_need_md5_ = false;
-  std::atomic<bool> given_up_ = false;  // Parts that are under way then end.
+  std::atomic<bool> given_up_ = false;  // Parts that the store holds up then end.
   RunningHash sha256_ = RunningHash::Sha256();
   std::string mark_;  // Random, and kept with a multipart object, so that it can be told as ours.
   std::optional<OpenUpload> upload_;

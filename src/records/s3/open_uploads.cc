@@ -10,8 +10,8 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kPatienceAfterFailure = 5s;
-constexpr Duration kPatienceAfterSuccess = 30s;
+constexpr Duration kTimeoutAfterFailure = 5s;
+constexpr Duration kTimeoutAfterSuccess = 30s;
 
 struct Register {
   std::mutex mutex;
@@ -25,14 +25,14 @@ Register& TheRegister() {
 }
 
 // The answer's body, or "" after a failure.
-std::string TryFor(Duration patience, const S3Request& request) {
+std::string TryFor(Duration timeout, const S3Request& request) {
   const S3Connection::Lease s3 = S3Connection::Borrow();
-  Result<HttpResponse> answer = s3->Run(Try(Within(s3->host(), patience, "S3", s3->Send(request))));
+  Result<HttpResponse> answer = s3->Run(Try(Within(s3->host(), timeout, "S3", s3->Send(request))));
   return answer.ok() ? answer.value().body : "";
 }
 
-void Abort(const S3Location& location, const std::string& id, Duration patience) {
-  TryFor(patience, {.method = "DELETE", .location = location, .query = {{"uploadId", id}}});
+void Abort(const S3Location& location, const std::string& id, Duration timeout) {
+  TryFor(timeout, {.method = "DELETE", .location = location, .query = {{"uploadId", id}}});
 }
 
 }  // namespace
@@ -42,11 +42,11 @@ bool AbortUploadsOf(const S3Location& location) {
   const S3Request list{.method = "GET",
                        .location = {.bucket = location.bucket},
                        .query = {{"uploads", ""}, {"prefix", location.ListablePrefix()}}};
-  const XmlAnswer listing = XmlAnswer::Parse(TryFor(kPatienceAfterSuccess, list));
+  const XmlAnswer listing = XmlAnswer::Parse(TryFor(kTimeoutAfterSuccess, list));
   if (listing.root_name.empty() || listing.is_error()) return false;
   for (const auto& [name, upload] : listing.root) {
     if (name == "Upload" && TextAt(upload, "Key") == location.key) {
-      Abort(location, TextAt(upload, "UploadId"), kPatienceAfterSuccess);
+      Abort(location, TextAt(upload, "UploadId"), kTimeoutAfterSuccess);
     }
   }
   return true;
@@ -59,7 +59,7 @@ OpenUpload::OpenUpload(S3Location location, std::string id)
 }
 
 OpenUpload::~OpenUpload() {
-  if (!completed_) Abort(location_, id_, kPatienceAfterFailure);
+  if (!completed_) Abort(location_, id_, kTimeoutAfterFailure);
   const std::scoped_lock hold(TheRegister().mutex);
   TheRegister().uploads.erase(this);
 }
@@ -72,7 +72,7 @@ void OpenUpload::NoteCompleted() {
 void OpenUpload::AbortAll() {
   TheRegister().mutex.lock();  // For good.
   for (const OpenUpload* upload : TheRegister().uploads) {
-    Abort(upload->location_, upload->id_, kPatienceAfterFailure);
+    Abort(upload->location_, upload->id_, kTimeoutAfterFailure);
   }
 }
 

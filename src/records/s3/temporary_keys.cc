@@ -18,7 +18,7 @@ namespace eshuf {
 namespace {
 
 // Requests to the store wait meanwhile, so an issuer gets less time than the store does.
-constexpr Duration kPatience = kS3Patience / 3;
+constexpr Duration kTimeout = kS3Timeout / 3;
 
 // It is read at each use, since Kubernetes replaces it.
 std::string TokenIn(const std::string& path) {
@@ -58,7 +58,7 @@ std::string Ask(const S3Settings& settings, const Url& url, HttpRequest request)
   const std::unique_ptr<RealHost> host = RealHost::Make({.cores = 1});
   S3Transport transport(*host);
   HttpDownload download =
-      host->Run(transport.Open(url, std::move(request), {}, settings, kPatience));
+      host->Run(transport.Open(url, std::move(request), {}, settings, kTimeout));
   HttpResponse response = host->Run(download.ReadRest());
   if (response.status == 200) return std::move(response.body);
   const Xml xml = XmlAnswer::Parse(response.body).root;

@@ -19,7 +19,7 @@ std::string ReadAuthorities(const std::string& path) {
 }  // namespace
 
 Task<HttpDownload> S3Transport::Open(Url target, HttpRequest request, const HttpUpload& upload,
-                                     const S3Settings& settings, Duration patience) {
+                                     const S3Settings& settings, Duration timeout) {
   std::optional<Proxy> proxy = ProxyFor(target, settings.proxies);
   if (proxy && !target.secure) {  // The proxy is asked for the whole URL, and needs no tunnel.
     request.path.insert(0, target.origin);
@@ -28,7 +28,7 @@ Task<HttpDownload> S3Transport::Open(Url target, HttpRequest request, const Http
     proxy.reset();
   }
   HttpClient& client = target.secure ? SecureClient(proxy, settings.ca_file) : plain_;
-  return client.Open(target.origin, std::move(request), patience, upload);
+  return client.Open(target.origin, std::move(request), timeout, upload);
 }
 
 HttpClient& S3Transport::SecureClient(const std::optional<Proxy>& proxy,

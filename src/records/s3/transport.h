@@ -14,7 +14,7 @@
 namespace eshuf {
 
 // For a store that moves no byte.
-constexpr Duration kS3Patience = 30s;
+constexpr Duration kS3Timeout = 30s;
 
 class S3Transport {
  public:
@@ -22,7 +22,7 @@ class S3Transport {
 
   // As HttpClient::Open.
   Task<HttpDownload> Open(Url target, HttpRequest request, const HttpUpload& upload,
-                          const S3Settings& settings, Duration patience);
+                          const S3Settings& settings, Duration timeout);
 
  private:
   // A client for https. Each member uses those before it.

@@ -12,7 +12,7 @@ struct Row {
   S3Trouble trouble;
 };
 
-// journal/bugs/passing-store-errors.md says which store's list has each.
+// journal/bugs/outputs/passing-store-errors.md says which store's list has each.
 constexpr std::array kCodes = std::to_array<Row>({
     {"BandwidthLimitExceeded", kThrottled},
     {"RequestLimitExceeded", kThrottled},

@@ -2,9 +2,10 @@
 
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
-#include <openssl/rand.h>
 #include <openssl/sha.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <memory>
 #include <optional>
@@ -61,9 +62,14 @@ bool SecretsEqual(std::string_view a, std::string_view b) {
   return a.size() == b.size() && CRYPTO_memcmp(In(a), In(b), a.size()) == 0;
 }
 
+// OpenSSL's generator keeps state in each thread, and one that waits for a disk may outlive
+// OpenSSL.
 std::string SecureRandomBytes(size_t count) {
+  constexpr size_t kBytesAtOnceMax = 256;
   std::string bytes(count, '\0');
-  CHECK(RAND_bytes(Out(bytes), static_cast<int>(count)) == 1);
+  for (size_t done = 0; done < count; done += kBytesAtOnceMax) {
+    CHECK(getentropy(&bytes[done], std::min(count - done, kBytesAtOnceMax)) == 0);
+  }
   return bytes;
 }
 

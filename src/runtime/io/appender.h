@@ -14,7 +14,7 @@ namespace eshuf {
 class Appender {
  public:
   Appender() = default;
-  explicit Appender(File& file) : file_(&file) {}  // It is empty, and must outlive this.
+  explicit Appender(File& file) : file_(&file) {}  // The file is empty, and must outlive this.
 
   void Append(std::string_view bytes);
 

@@ -15,13 +15,12 @@
 #include "runtime/base/signal.h"
 #include "runtime/base/task.h"
 #include "runtime/base/task_group.h"
+#include "runtime/base/times.h"
 #include "runtime/io/network.h"
 #include "runtime/io/no_wait.h"
 
 namespace eshuf {
 
-using namespace std::chrono_literals;  // NOLINT(google-build-using-namespace)
-using Duration = std::chrono::nanoseconds;
 using Instant = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 
 inline double Seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }

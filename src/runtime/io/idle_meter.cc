@@ -8,7 +8,7 @@
 namespace eshuf {
 
 double IdleMeter::Share(Instant now) {
-  if (now - looked_ < 100ms) return share_;
+  if (now - looked_ < kFastPoll) return share_;
   looked_ = now;
   std::ifstream stat("/proc/stat");
   std::string label;

@@ -15,7 +15,7 @@ namespace eshuf {
 namespace {
 
 constexpr size_t kEventsAtOnce = 128;
-constexpr Duration kSleepMax = 1h;
+constexpr FixedDuration kSleepMax = 1h;
 
 // Every write to it is an edge, whether or not it has been read since the last.
 Descriptor MakeBell() { return {eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd"}; }

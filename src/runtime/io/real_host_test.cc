@@ -95,6 +95,36 @@ TEST_F(RealHostTest, OffloadUsesAllItsThreadsAndNoMore) {
   EXPECT_FALSE(threads.contains(std::this_thread::get_id()));
 }
 
+TEST_F(RealHostTest, WorkThatBlocksKeepsNoSleepingThreadFromOtherWork) {
+  unsigned ended = 0;
+  for (int round = 0; round < 200; ++round) {
+    std::latch all_at_once(kThreads);
+    host_->Run(ForEach(*host_, kThreads, kThreads, [&](size_t /*step*/) {
+      ++ended;
+      return host_->Offload([&] { all_at_once.arrive_and_wait(); });
+    }));
+  }
+  EXPECT_EQ(ended, 200 * kThreads);
+}
+
+// The loop has no alarm, so it would sleep for good if it missed one.
+TEST_F(RealHostTest, APostIsRunWhetherTheLoopIsAsleepOrAboutToBe) {
+  constexpr unsigned kPosts = 2000;
+  std::atomic<unsigned> run = 0;
+  Signal all_run;
+  const std::jthread poster([&] {
+    for (unsigned posted = 1; posted <= kPosts; ++posted) {
+      host_->Post([&] {
+        if (++run == kPosts) all_run.NotifyAll();
+        run.notify_one();
+      });
+      run.wait(posted - 1);
+    }
+  });
+  host_->Run(host_internal::NextNotice(all_run));
+  EXPECT_EQ(run, kPosts);
+}
+
 TEST_F(RealHostTest, CancellingDropsQueuedWorkAndWaitsForRunningWork) {
   std::atomic<unsigned> begun = 0;
   std::atomic<unsigned> ended = 0;

@@ -6,15 +6,15 @@
 
 namespace eshuf {
 
-Task<> Patiently(Host& host, Duration patience, Task<> wait) {
-  return patience == kForever ? std::move(wait) : Within(host, patience, "peer", std::move(wait));
+Task<> WithTimeout(Host& host, Duration timeout, Task<> wait) {
+  return timeout == kForever ? std::move(wait) : Within(host, timeout, "peer", std::move(wait));
 }
 
-Task<size_t> ReadSome(Host& host, Stream& stream, std::span<char> into, Duration patience) {
+Task<size_t> ReadSome(Host& host, Stream& stream, std::span<char> into, Duration timeout) {
   while (true) {
     const std::optional<size_t> count = stream.TryRead(into);
     if (count != 0) co_return count.value_or(0);
-    co_await Patiently(host, patience, stream.Readable());
+    co_await WithTimeout(host, timeout, stream.Readable());
   }
 }
 
@@ -30,8 +30,8 @@ size_t WriteSome(Stream& stream, std::span<std::string_view> pieces) {
   return left;
 }
 
-Task<> WriteAll(Host& host, Stream& stream, std::span<std::string_view> pieces, Duration patience) {
-  while (WriteSome(stream, pieces) > 0) co_await Patiently(host, patience, stream.Writable());
+Task<> WriteAll(Host& host, Stream& stream, std::span<std::string_view> pieces, Duration timeout) {
+  while (WriteSome(stream, pieces) > 0) co_await WithTimeout(host, timeout, stream.Writable());
 }
 
 }  // namespace eshuf

@@ -23,12 +23,12 @@ using Endpoint = asio::ip::tcp::endpoint;
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr int kBacklog = 65535;  // The kernel lowers it to net.core.somaxconn.
 constexpr size_t kLookupThreadsMax = 4;
-constexpr Duration kAcceptPause = 100ms;
+constexpr Duration kAcceptPause = kPauseBeforeRetry / 2;
 
 // The kernel repeats a lost handshake only after a second, and a job waits for its last worker.
-constexpr Duration kRedialPause = 200ms;
+constexpr FixedDuration kRedialPause = 200ms;
 constexpr int kRedialsMax = 3;
-constexpr Duration kAddressHeadStart = 250ms;
+constexpr FixedDuration kAddressHeadStart = 250ms;
 
 // A pull whose last packet is lost stands still until the kernel repeats it, by default for 200 ms
 // or more. On full links that cost a job a tenth of its time; see journal/cost-of-a-byte.md.

@@ -24,8 +24,8 @@ constexpr size_t kTurnBytes = 2 * kMiB;
 size_t TurnBytes(Host& host) { return host.cores() > 1 ? kTurnBytes : 0; }
 
 // A frame comes in many packets, none of which is worth waking up for. On a slow link it is read in
-// parts all the same, so that any byte still renews the patience.
-constexpr Duration kWholeFrameWait = 10ms;
+// parts all the same, so that any byte still renews the timeout.
+constexpr FixedDuration kWholeFrameWait = 10ms;
 
 Error Broken(std::string_view how) { return {ErrorKind::kUnavailable, "connection {}", how}; }
 
@@ -33,8 +33,8 @@ Error Broken(std::string_view how) { return {ErrorKind::kUnavailable, "connectio
 
 uint32_t TypeIdOf(const Message& message) { return Crc32(message.GetTypeName()); }
 
-Channel::Channel(Host& host, std::unique_ptr<Stream> stream, Duration patience)
-    : host_(&host), stream_(std::move(stream)), patience_(patience) {}
+Channel::Channel(Host& host, std::unique_ptr<Stream> stream, Duration timeout)
+    : host_(&host), stream_(std::move(stream)), timeout_(timeout) {}
 
 bool Channel::Header::is_sign_of_life() const { return type == kDataFrame && size == 0; }
 
@@ -121,7 +121,7 @@ void Channel::StartWrite(Outgoing& out) {
 
 Task<> Channel::FinishWrite(Outgoing& out) {
   while (out.left > 0) {
-    co_await Patiently(*host_, patience_, stream_->Writable());
+    co_await WithTimeout(*host_, timeout_, stream_->Writable());
     co_await MoveBytes(*host_, out.left, [&] { out.left = WriteSome(*stream_, out.pieces); });
   }
   writing_ = false;
@@ -220,7 +220,8 @@ Task<Channel::Sent> Channel::SendFrames(std::span<char> buffer, uint64_t bytes,
 Task<> Channel::SendSignOfLife() { return WriteMessage(kDataFrame, ""); }
 
 Task<> Channel::SendError(const Error& error) {
-  std::string bytes = static_cast<char>(error.kind()) + std::string(error.what());
+  std::string bytes =
+      fmt::format("{}{} {}", static_cast<char>(error.kind()), error.code().name, error.what());
   if (!ciphers_) return SendClear(ClearFrame(kErrorFrame, bytes));
   return WriteMessage(kErrorFrame, std::move(bytes));
 }
@@ -250,7 +251,7 @@ size_t Channel::ReadArrived(std::span<char> into) {
 
 Task<> Channel::Read(std::span<char> into) {
   while (!(into = into.subspan(ReadArrived(into))).empty()) {
-    co_await Patiently(*host_, patience_, stream_->Readable());
+    co_await WithTimeout(*host_, timeout_, stream_->Readable());
   }
 }
 
@@ -278,7 +279,7 @@ Task<> Channel::ReadRecord(std::span<char> into) {
   while (true) {
     co_await MoveBytes(*host_, WorkFor(record), [&] { whole = TryReadRecord(record); });
     if (whole) co_return;
-    co_await Patiently(*host_, patience_, stream_->Readable());
+    co_await WithTimeout(*host_, timeout_, stream_->Readable());
   }
 }
 
@@ -311,8 +312,11 @@ Task<> Channel::ReadHeader() {
   }
   if (header_.type != kErrorFrame) co_return;
   const std::string text = co_await ReadMessage();
-  if (text.empty()) throw Broken("carried an empty error");
-  throw Error(static_cast<ErrorKind>(text[0]), "{}", std::string_view(text).substr(1));
+  const size_t space = text.find(' ', 1);
+  if (space == std::string::npos) throw Broken("carried an error without a code");
+  const ErrorCode code{static_cast<ErrorKind>(text[0]),
+                       std::string_view(text).substr(1, space - 1)};
+  throw Error(code, "{}", std::string_view(text).substr(space + 1));
 }
 
 Task<std::string> Channel::ReadMessage() {
@@ -388,7 +392,7 @@ Task<std::string_view> Channel::ReceiveFrame(std::span<char> into) {
       work = WorkFor(*frame);
     }
     co_await MoveBytes(*host_, work, read);
-    if (frame) co_await Patiently(*host_, patience_, stream_->Readable());
+    if (frame) co_await WithTimeout(*host_, timeout_, stream_->Readable());
   }
   co_return View(into.first(received));
 }
@@ -399,7 +403,7 @@ Task<> Channel::ReceiveData(std::span<char> into) {
 
 Task<> Channel::Drain() {
   std::string waste(4 * kKiB, '\0');
-  while (co_await ReadSome(*host_, *stream_, waste, patience_) > 0) {
+  while (co_await ReadSome(*host_, *stream_, waste, timeout_) > 0) {
   }
 }
 

@@ -32,11 +32,11 @@ inline constexpr size_t kFrameBytes = 256 * kKiB;
 uint32_t TypeIdOf(const Message& message);
 
 // One task uses a channel at a time. Every call throws kUnavailable if the stream breaks, a frame
-// is damaged or no byte moves for the patience; a receiving call also throws what the peer sent
+// is damaged or no byte moves for the timeout; a receiving call also throws what the peer sent
 // with SendError. After any of these, or a cancelled call, the channel is of no more use.
 class Channel {
  public:
-  Channel(Host& host, std::unique_ptr<Stream> stream, Duration patience);
+  Channel(Host& host, std::unique_ptr<Stream> stream, Duration timeout);
 
   // For the handshake, which must end with Secure before anything else is sent or received.
   Task<> SendClear(std::string frame);
@@ -73,7 +73,7 @@ class Channel {
   // Before Secure, it goes in the clear.
   Task<> SendError(const Error& error);
 
-  // Renews the patience of a peer that waits for an answer, and is otherwise ignored.
+  // Renews the timeout of a peer that waits for an answer, and is otherwise ignored.
   Task<> SendSignOfLife();
 
   // Waits for a message and returns the id of its type, without consuming it.
@@ -113,7 +113,7 @@ class Channel {
   void set_priority(Priority priority) { priority_ = priority; }
   [[nodiscard]] Priority peeked_priority() const { return static_cast<Priority>(header_.priority); }
 
-  void set_patience(Duration patience) { patience_ = patience; }
+  void set_timeout(Duration timeout) { timeout_ = timeout; }
   void set_message_bytes_max(uint32_t bytes) { message_bytes_max_ = bytes; }
 
  private:
@@ -180,7 +180,7 @@ class Channel {
 
   Host* host_;
   std::unique_ptr<Stream> stream_;
-  Duration patience_;
+  Duration timeout_;
   FramePacker* packer_ = nullptr;
   uint32_t message_bytes_max_ = 64 * kMiB;
   std::optional<Ciphers> ciphers_;

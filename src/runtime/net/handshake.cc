@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "runtime/base/crypto.h"
+#include "runtime/base/error_codes.h"
 #include "runtime/net/clear_frame.h"
 #include "runtime/net/record_cipher.h"
 
@@ -65,7 +66,7 @@ Ciphers CiphersFor(const pb::Pass& pass, const pb::Challenge& challenge, const p
 void RequireSameVersion(uint32_t protocol, std::string_view other, ErrorKind kind) {
   if (protocol == kProtocolVersion) return;
   const bool older = protocol < kProtocolVersion;
-  throw Error(kind,
+  throw Error(codes::kVersionsDiffer.As(kind),
               "versions differ: {} speaks protocol {}, of {} eshuf, and its peer protocol {}. "
               "Upgrade all of the cluster's processes and clients to the same release",
               other, std::max(protocol, 1U), older ? "an older" : "a newer", kProtocolVersion);
@@ -75,7 +76,7 @@ void RequireSameVersion(uint32_t protocol, std::string_view other, ErrorKind kin
 // the connection only after a second, but any byte tells it. So the caller then sends the start of
 // its Hello's frame, which is always the same. Returns how many bytes it sent.
 Task<size_t> NudgeIfSilent(Host& host, Channel& channel) {
-  constexpr Duration kSilenceMax = 100ms;
+  constexpr Duration kSilenceMax = kPingTimeout / 10;
   if (channel.Quiet()) (void)co_await Try(Within(host, kSilenceMax, "peer", channel.Arrival()));
   if (!channel.Quiet()) co_return 0;
   std::string type;

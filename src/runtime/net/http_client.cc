@@ -17,10 +17,10 @@ namespace {
 constexpr size_t kIdleConnectionsMax = 256;
 
 // Less than servers allow, so that a request seldom crosses the server's close.
-constexpr Duration kIdleMax = 15s;
+constexpr FixedDuration kIdleMax = 15s;
 
 // For a write that failed: how long to look for the server's reason.
-constexpr Duration kRefusalPatience = 100ms;
+constexpr Duration kRefusalTimeout = kPingTimeout / 10;
 
 bool IsQuiet(Stream& stream) {
   std::array<char, 1> byte{};
@@ -70,13 +70,13 @@ class IdleHttpConnections {
 class HttpExchange {
  public:
   HttpExchange(Host& host, IdleHttpConnections& idle, std::string origin,
-               std::unique_ptr<Stream> stream, Duration patience)
+               std::unique_ptr<Stream> stream, Duration timeout)
       : host_(&host),
         idle_(&idle),
         origin_(std::move(origin)),
         stream_(std::move(stream)),
-        patience_(patience),
-        reader_(host, *stream_, patience, std::numeric_limits<uint64_t>::max()) {}
+        timeout_(timeout),
+        reader_(host, *stream_, timeout, std::numeric_limits<uint64_t>::max()) {}
 
   // Sends the request, and reads the response's head.
   Task<> Begin(const HttpRequest& request, const HttpUpload& upload) {
@@ -86,7 +86,7 @@ class HttpExchange {
       co_return;
     }
     // A server may refuse a request, and close, before all of it was sent.
-    const Result<> read = co_await Try(Within(*host_, kRefusalPatience, "", ReadHead(request)));
+    const Result<> read = co_await Try(Within(*host_, kRefusalTimeout, "", ReadHead(request)));
     if (!read.ok() || head_.status < 300) throw Unavailable(written.error());
     reusable_ = false;
   }
@@ -117,7 +117,7 @@ class HttpExchange {
         CHECK(!pieces[1].empty());
         offset += pieces[1].size();
       }
-      Result<> written = co_await Try(WriteAll(*host_, *stream_, pieces, patience_));
+      Result<> written = co_await Try(WriteAll(*host_, *stream_, pieces, timeout_));
       if (!written.ok() || offset == upload.size) co_return written;
     }
   }
@@ -139,7 +139,7 @@ class HttpExchange {
   IdleHttpConnections* idle_;
   std::string origin_;
   std::unique_ptr<Stream> stream_;
-  Duration patience_;
+  Duration timeout_;
   HttpReader reader_;
   HttpResponse head_;
   bool reusable_ = false;
@@ -168,12 +168,12 @@ HttpClient::HttpClient(Host& host, Network* secure)
 
 HttpClient::~HttpClient() = default;
 
-Task<HttpResponse> HttpClient::Send(std::string origin, HttpRequest request, Duration patience) {
-  HttpDownload download = co_await Open(std::move(origin), std::move(request), patience);
+Task<HttpResponse> HttpClient::Send(std::string origin, HttpRequest request, Duration timeout) {
+  HttpDownload download = co_await Open(std::move(origin), std::move(request), timeout);
   co_return co_await download.ReadRest();
 }
 
-Task<HttpDownload> HttpClient::Open(std::string origin, HttpRequest request, Duration patience,
+Task<HttpDownload> HttpClient::Open(std::string origin, HttpRequest request, Duration timeout,
                                     HttpUpload upload) {
   const Url url = SplitUrl(origin);
   request.headers.try_emplace("host", url.authority);
@@ -189,22 +189,22 @@ Task<HttpDownload> HttpClient::Open(std::string origin, HttpRequest request, Dur
   std::unique_ptr<Stream> stream = idle_->Take(url.origin);
   bool may_repeat = stream && (request.method == "GET" || request.method == "HEAD");
   for (const Instant start = host_->Now();; may_repeat = false) {
-    if (!stream) stream = co_await Connect(url.secure, url.address, patience);
+    if (!stream) stream = co_await Connect(url.secure, url.address, timeout);
     auto exchange = std::make_unique<HttpExchange>(*host_, *idle_, url.origin,
-                                                   std::exchange(stream, nullptr), patience);
+                                                   std::exchange(stream, nullptr), timeout);
     const Result<> begun = co_await Try(exchange->Begin(request, upload));
     if (begun.ok()) co_return HttpDownload(std::move(exchange));
-    if (!may_repeat || host_->Now() - start >= patience) throw Error(begun.error());
+    if (!may_repeat || host_->Now() - start >= timeout) throw Error(begun.error());
   }
 }
 
 Task<std::unique_ptr<Stream>> HttpClient::Connect(bool secure, std::string address,
-                                                  Duration patience) {
+                                                  Duration timeout) {
   if (secure && secure_ == nullptr) {
     throw Error(ErrorKind::kInvalid, "{}: https is not supported here", address);
   }
   Network& network = secure ? *secure_ : host_->network();
-  co_return co_await Within(*host_, patience, "connecting to " + address, network.Connect(address));
+  co_return co_await Within(*host_, timeout, "connecting to " + address, network.Connect(address));
 }
 
 }  // namespace eshuf

@@ -60,16 +60,16 @@ class HttpClient {
 
   // `origin` is "http://HOST[:PORT]" or "https://HOST[:PORT]", perhaps with a path that the
   // request's then follows. Any status is returned as it came, redirects too. Throws kUnavailable
-  // if the connection fails, the body is cut short, or no byte moves for `patience`. Only GET and
+  // if the connection fails, the body is cut short, or no byte moves for `timeout`. Only GET and
   // HEAD are ever sent twice.
-  Task<HttpResponse> Send(std::string origin, HttpRequest request, Duration patience);
+  Task<HttpResponse> Send(std::string origin, HttpRequest request, Duration timeout);
 
   // As Send, for bodies too large to hold. An upload with a `piece` replaces the request's body.
-  Task<HttpDownload> Open(std::string origin, HttpRequest request, Duration patience,
+  Task<HttpDownload> Open(std::string origin, HttpRequest request, Duration timeout,
                           HttpUpload upload = {});
 
  private:
-  Task<std::unique_ptr<Stream>> Connect(bool secure, std::string address, Duration patience);
+  Task<std::unique_ptr<Stream>> Connect(bool secure, std::string address, Duration timeout);
 
   Host* host_;
   Network* secure_;

@@ -12,8 +12,8 @@
 
 #include "runtime/base/bytes.h"
 #include "runtime/io/stream_io.h"
+#include "runtime/net/connection_limiter.h"
 #include "runtime/net/http_wire.h"
-#include "runtime/net/lobby.h"
 #include "runtime/net/tls_stream.h"
 #include "runtime/net/url.h"
 
@@ -21,7 +21,7 @@ namespace eshuf {
 namespace {
 
 // Closing with input unread resets the connection, which could destroy our last answer.
-constexpr Duration kLinger = 2s;
+constexpr FixedDuration kLinger = 2s;
 
 // While so many TLS handshakes wait for a core, further connections wait in the kernel. There they
 // take no memory of ours, and do not come to count as idle.
@@ -47,7 +47,7 @@ HttpRequest RequestOf(HttpMessage message) {
 class Reply final : public HttpReply {
  public:
   struct Terms {
-    Duration patience;
+    Duration timeout;
     bool to_head = false;
     bool keep_alive = false;
   };
@@ -90,7 +90,7 @@ class Reply final : public HttpReply {
     const std::string head = TakeHead(status, std::move(headers), body_bytes);
     if (IsBodiless(status) || terms_.to_head) body = {};
     std::array<std::string_view, 3> pieces{head, body[0], body[1]};
-    co_await WriteAll(*host_, *stream_, pieces, terms_.patience);
+    co_await WriteAll(*host_, *stream_, pieces, terms_.timeout);
   }
 
   Host* host_;
@@ -105,27 +105,27 @@ class Server {
       : host_(&host),
         handler_(std::move(handler)),
         limits_(limits),
-        lobby_(host, std::min(limits.connections_max, HttpSeatsMax(host.network()))),
+        limiter_(host, std::min(limits.connections_max, HttpSlotsMax(host.network()))),
         connections_(host) {}
 
   Task<> Serve(Listener& listener) {
     while (true) {
       std::unique_ptr<Stream> stream = co_await listener.Accept();
-      Lobby::Seat seat = co_await lobby_.Enter();
+      ConnectionLimiter::Slot slot = co_await limiter_.Enter();
       Newcomer newcomer;
-      if (limits_.newcomers_count_twice) newcomer.second_seat = co_await lobby_.Enter();
+      if (limits_.newcomers_count_twice) newcomer.second_slot = co_await limiter_.Enter();
       newcomer.first_step = co_await first_steps_.Acquire();
-      connections_.Spawn(ServeConnection(std::move(stream), std::move(seat), std::move(newcomer)));
+      connections_.Spawn(ServeConnection(std::move(stream), std::move(slot), std::move(newcomer)));
     }
   }
 
  private:
   struct Newcomer {
-    Lobby::Seat second_seat;  // Until its first request is whole.
+    ConnectionLimiter::Slot second_slot;  // Until its first request is whole.
     Semaphore::Permit first_step;
   };
 
-  Task<> ServeConnection(std::unique_ptr<Stream> stream, Lobby::Seat seat,
+  Task<> ServeConnection(std::unique_ptr<Stream> stream, ConnectionLimiter::Slot slot,
                          std::optional<Newcomer> newcomer) {
     try {
       HttpReader reader(*host_, *stream, kForever, limits_.body_bytes_max);
@@ -136,7 +136,7 @@ class Server {
       host_->Log("http_connection_failed", "{}", failure.what());
     }
     stream.reset();
-    seat.reset();
+    slot.reset();
     newcomer.reset();
   }
 
@@ -144,13 +144,13 @@ class Server {
   Task<bool> ServeRequest(Stream& stream, HttpReader& reader, std::optional<Newcomer>& newcomer) {
     std::optional<HttpMessage> message;
     // It counts as idle until its request is whole, so slow senders cannot fill the server.
-    co_await Race(*host_, Receive(stream, reader, newcomer, message), lobby_.UntilEvicted());
+    co_await Race(*host_, Receive(stream, reader, newcomer, message), limiter_.UntilEvicted());
     if (!message) co_return false;
     newcomer.reset();
 
-    const Reply::Terms terms{.patience = limits_.patience,
+    const Reply::Terms terms{.timeout = limits_.timeout,
                              .to_head = message->method == "HEAD",
-                             .keep_alive = message->keep_alive && !lobby_.crowded()};
+                             .keep_alive = message->keep_alive && !limiter_.crowded()};
     Reply reply(*host_, stream, terms);
     co_return co_await Answer(std::move(*message), reply) && terms.keep_alive;
   }
@@ -167,9 +167,9 @@ class Server {
 
   Task<> Receive(Stream& stream, HttpReader& reader, std::optional<Newcomer>& newcomer,
                  std::optional<HttpMessage>& message) {
-    if (newcomer) co_await Within(*host_, limits_.patience, "new client", Greet(stream, *newcomer));
-    co_await Within(*host_, limits_.patience, "idle client", reader.AwaitMessage());
-    message = co_await Within(*host_, limits_.patience, "slow client", ReadRequest(stream, reader));
+    if (newcomer) co_await Within(*host_, limits_.timeout, "new client", Greet(stream, *newcomer));
+    co_await Within(*host_, limits_.timeout, "idle client", reader.AwaitMessage());
+    message = co_await Within(*host_, limits_.timeout, "slow client", ReadRequest(stream, reader));
   }
 
   // Gives nothing for a request that it had to refuse.
@@ -186,7 +186,7 @@ class Server {
     } catch (const HttpSyntaxError& error) {
       refusal = FailureResponse(error.status(), error.what());
     }
-    Reply reply(*host_, stream, {.patience = kForever});
+    Reply reply(*host_, stream, {.timeout = kForever});
     co_await reply.Send(std::move(refusal));
     co_await Race(*host_, Discard(stream), host_->Sleep(kLinger));
     co_return std::nullopt;
@@ -225,7 +225,7 @@ class Server {
   Host* host_;
   HttpHandler handler_;
   HttpServerLimits limits_;
-  Lobby lobby_;
+  ConnectionLimiter limiter_;
   Semaphore first_steps_{kHandshakesQueuedMax};
   TaskGroup connections_;
 };

@@ -36,13 +36,13 @@ using HttpHandler = std::function<Task<>(const HttpRequest&, HttpReply&)>;
 
 struct HttpServerLimits {
   size_t body_bytes_max = 1 << 20;  // More is answered with 413.
-  size_t connections_max = 4096;    // See lobby.h, which may allow fewer.
+  size_t connections_max = 4096;    // See connection_limiter.h, which may allow fewer.
 
   // Until its first request is whole. A TLS handshake takes the memory of two connections.
   bool newcomers_count_twice = false;
 
   // For a request to begin, again for all of it to arrive, and for a client to take any bytes.
-  Duration patience = 60s;
+  Duration timeout = 4 * kTransferTimeout;
 };
 
 // Serves until cancelled. An idle connection keeps no buffer.

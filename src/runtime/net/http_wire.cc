@@ -163,8 +163,8 @@ std::string FormatHeaders(const HttpHeaders& headers, std::optional<uint64_t> bo
 
 }  // namespace
 
-HttpReader::HttpReader(Host& host, Stream& stream, Duration patience, uint64_t body_bytes_max)
-    : host_(&host), stream_(&stream), patience_(patience), body_bytes_max_(body_bytes_max) {}
+HttpReader::HttpReader(Host& host, Stream& stream, Duration timeout, uint64_t body_bytes_max)
+    : host_(&host), stream_(&stream), timeout_(timeout), body_bytes_max_(body_bytes_max) {}
 
 HttpReader::~HttpReader() = default;
 
@@ -202,7 +202,7 @@ Task<size_t> HttpReader::ReadSomeBody(std::span<char> into) {
   }
   into = into.first(std::min(into.size(), *counted_left_));
   size_t count = MoveFront(unparsed_, into);
-  if (count == 0) count = co_await ReadSome(*host_, *stream_, into, patience_);
+  if (count == 0) count = co_await ReadSome(*host_, *stream_, into, timeout_);
   if (count == 0) throw CutShort();
   *counted_left_ -= count;
   co_return count;
@@ -236,7 +236,7 @@ Task<bool> HttpReader::Receive() {
   while (true) {
     const std::optional<size_t> count = TryReceive();
     if (count != 0) co_return count.has_value();
-    co_await Patiently(*host_, patience_, stream_->Readable());
+    co_await WithTimeout(*host_, timeout_, stream_->Readable());
   }
 }
 

@@ -40,13 +40,13 @@ class HttpSyntaxError : public Error {
 };
 
 // Reads one message after another: ReadHead, then its body. Calls throw HttpSyntaxError, or
-// kUnavailable if the stream ends or no byte moves for the patience. After that, or a cancelled
+// kUnavailable if the stream ends or no byte moves for the timeout. After that, or a cancelled
 // call, the reader is of no more use. While it waits for a message it holds no buffer.
 class HttpReader {
  public:
   enum class Expect : uint8_t { kRequest, kResponse, kResponseToHead };
 
-  HttpReader(Host& host, Stream& stream, Duration patience, uint64_t body_bytes_max);
+  HttpReader(Host& host, Stream& stream, Duration timeout, uint64_t body_bytes_max);
   HttpReader(const HttpReader&) = delete;
   HttpReader& operator=(const HttpReader&) = delete;
   ~HttpReader();
@@ -76,7 +76,7 @@ class HttpReader {
 
   Host* host_;
   Stream* stream_;
-  Duration patience_;
+  Duration timeout_;
   uint64_t body_bytes_max_;
   std::string unparsed_;
   std::unique_ptr<Parser> parser_;

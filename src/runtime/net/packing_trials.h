@@ -33,7 +33,7 @@ class PackingTrials {
   }
 
  private:
-  static constexpr Duration kWindow = 100ms;
+  static constexpr Duration kWindow = kFastPoll;
   static constexpr Duration kPauseMax = 100 * kWindow;  // So failed trials cost a hundredth.
 
   // Below this, the sockets' buffers could swallow a whole window.

@@ -12,9 +12,8 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kServerPatience = 30s;
-constexpr Duration kClockNewsTime = 1s;
-constexpr Duration kRefusalLogPause = 10s;
+constexpr Duration kServerTimeout = 2 * kTransferTimeout;
+constexpr Duration kRefusalLogPause = 2 * kUpkeepPeriod;
 
 bool IsRemote(std::string_view own_address, std::string_view address) {
   return !address.starts_with("127.") && HostOf(address) != HostOf(own_address);
@@ -41,22 +40,22 @@ void RpcClient::Call::Finish() {
   channel_.reset();
 }
 
-Task<RpcClient::Call> RpcClient::Open(pb::Peer peer, Duration patience) {
+Task<RpcClient::Call> RpcClient::Open(pb::Peer peer, Duration timeout) {
   Call::PeerKey key(peer.id(), peer.address());
   for (auto idle = idle_.find(key); idle != idle_.end(); idle = idle_.find(key)) {
     std::unique_ptr<Channel> channel = std::move(idle_.extract(idle).mapped());
     spares_ -= idle_.contains(key) ? 1 : 0;
     if (!channel->Quiet()) continue;
-    channel->set_patience(patience);
+    channel->set_timeout(timeout);
     channel->set_priority(host_->priority());
     co_return Call(*this, std::move(key), std::move(channel));
   }
 
   auto channel = std::make_unique<Channel>(
       *host_,
-      co_await Within(*host_, patience == kForever ? kDefaultPatience : patience, peer.address(),
+      co_await Within(*host_, timeout == kForever ? kDefaultTimeout : timeout, peer.address(),
                       host_->network().Connect(peer.address())),
-      patience);
+      timeout);
   connections_.Add(closed_ > connections_.extra);
   channel->set_priority(host_->priority());
   const bool remote = IsRemote(address_, peer.address());
@@ -87,7 +86,7 @@ void Caller::Require(pb::Claims::Scope scope, uint64_t owner) const {
 RpcServer::RpcServer(Host& host, std::string_view secret, uint64_t id,
                      std::function<int64_t()> unix_seconds)
     : host_(&host),
-      strangers_(host, HandshakeSeatsMax(host.network())),
+      strangers_(host, HandshakeSlotsMax(host.network())),
       passes_(secret),
       id_(id),
       unix_seconds_(std::move(unix_seconds)) {}
@@ -98,7 +97,7 @@ void RpcServer::Add(const Message& request, Handler handler) {
 }
 
 Task<int64_t> RpcServer::TimeToJudge(int64_t expires) {
-  if (expires < unix_seconds_()) co_await host_->Sleep(kClockNewsTime);
+  if (expires < unix_seconds_()) co_await host_->Sleep(kPingTimeout);
   co_return unix_seconds_();
 }
 
@@ -106,21 +105,21 @@ Task<> RpcServer::Serve(Listener& listener) {
   TaskGroup connections(*host_);
   while (true) {
     std::unique_ptr<Stream> stream = co_await listener.Accept();
-    Lobby::Seat seat = co_await strangers_.Enter();
-    connections.Spawn(ServeConnection(std::move(stream), std::move(seat)));
+    ConnectionLimiter::Slot slot = co_await strangers_.Enter();
+    connections.Spawn(ServeConnection(std::move(stream), std::move(slot)));
   }
 }
 
 // A worker has a thousand connections that wait here, so all else has its own frame.
-Task<> RpcServer::ServeConnection(std::unique_ptr<Stream> stream, Lobby::Seat seat) {
+Task<> RpcServer::ServeConnection(std::unique_ptr<Stream> stream, ConnectionLimiter::Slot slot) {
   const std::string_view peer = stream->peer();
-  Channel channel(*host_, std::move(stream), kServerPatience);
+  Channel channel(*host_, std::move(stream), kServerTimeout);
   std::optional<pb::Claims> claims;
   std::optional<Error> failure;
   try {
     co_await Race(*host_, Authenticate(channel, peer, claims), strangers_.UntilEvicted());
     if (!claims) co_return;
-    seat.reset();
+    slot.reset();
     while (true) {
       while (channel.Quiet()) co_await channel.Arrival();
       co_await ServeCall(channel, *claims);
@@ -137,7 +136,7 @@ Task<> RpcServer::Refuse(Channel& channel, const Error& error) {
   if (!channel.between_frames()) co_return;
   co_await channel.SendError(error);
   // Closing with unread bytes would reset the connection, and the error might never be read.
-  co_await Within(*host_, kDefaultPatience, "caller", channel.Drain());
+  co_await Within(*host_, kDefaultTimeout, "caller", channel.Drain());
 }
 
 // Gives no claims for a caller that it has refused.
@@ -161,9 +160,9 @@ Task<> RpcServer::Authenticate(Channel& channel, std::string_view peer,
 }
 
 Task<> RpcServer::ServeCall(Channel& channel, const pb::Claims& claims) {
-  channel.set_patience(kForever);
+  channel.set_timeout(kForever);
   const auto handler = handlers_.find(co_await channel.PeekType());
-  channel.set_patience(kServerPatience);
+  channel.set_timeout(kServerTimeout);
   if (claims.expires() != 0 && claims.expires() < co_await TimeToJudge(claims.expires())) {
     throw Error(ErrorKind::kDenied, "the pass has expired");
   }

@@ -18,13 +18,13 @@
 #include "runtime/base/task.h"
 #include "runtime/io/host.h"
 #include "runtime/net/channel.h"
-#include "runtime/net/lobby.h"
+#include "runtime/net/connection_limiter.h"
 #include "runtime/net/pass.h"
 #include "runtime/net/rpc.pb.h"
 
 namespace eshuf {
 
-inline constexpr Duration kDefaultPatience = 10s;
+inline constexpr Duration kDefaultTimeout = 2 * kCallTimeout;
 
 class RpcClient {
  public:
@@ -67,12 +67,12 @@ class RpcClient {
         packer_(host, packer_lanes) {}
 
   // Only the worker that `peer` names will answer, whoever has its address now.
-  Task<Call> Open(pb::Peer peer, Duration patience = kDefaultPatience);
+  Task<Call> Open(pb::Peer peer, Duration timeout = kDefaultTimeout);
 
   // One message each way.
   template <typename Reply = pb::Empty>
-  Task<Reply> Ask(pb::Peer peer, const Message& request, Duration patience = kDefaultPatience) {
-    Call call = co_await Open(std::move(peer), patience);
+  Task<Reply> Ask(pb::Peer peer, const Message& request, Duration timeout = kDefaultTimeout) {
+    Call call = co_await Open(std::move(peer), timeout);
     co_await call->Send(request);
     Reply reply;
     co_await call->Receive(reply);
@@ -82,8 +82,8 @@ class RpcClient {
 
   // Asks in the background, and drops the answer or the failure.
   template <typename Request>
-  void Tell(pb::Peer peer, Request request, Duration patience) {
-    told_.Spawn(AskAndForget(std::move(peer), std::move(request), patience));
+  void Tell(pb::Peer peer, Request request, Duration timeout) {
+    told_.Spawn(AskAndForget(std::move(peer), std::move(request), timeout));
   }
 
   // For a pass that is about to expire.
@@ -99,7 +99,7 @@ class RpcClient {
   // One idle connection is kept for each peer, and so many more for all together.
   void set_spare_max(size_t connections) { spare_max_ = connections; }
 
-  // Those opened so far. One is extra if it takes the place of one that a call closed.
+  // The connections opened so far. One is extra if it takes the place of one that a call closed.
   [[nodiscard]] const Tally& connections() const { return connections_; }
 
   FramePacker& packer() { return packer_; }
@@ -107,8 +107,8 @@ class RpcClient {
 
  private:
   template <typename Request>
-  Task<> AskAndForget(pb::Peer peer, Request request, Duration patience) {
-    (void)co_await Try(Ask(std::move(peer), request, patience));
+  Task<> AskAndForget(pb::Peer peer, Request request, Duration timeout) {
+    (void)co_await Try(Ask(std::move(peer), request, timeout));
   }
 
   struct HashOfId {
@@ -197,10 +197,10 @@ class RpcServer {
   Task<> Authenticate(Channel& channel, std::string_view peer, std::optional<pb::Claims>& claims);
   Task<> ServeCall(Channel& channel, const pb::Claims& claims);
   Task<> Refuse(Channel& channel, const Error& error);
-  Task<> ServeConnection(std::unique_ptr<Stream> stream, Lobby::Seat seat);
+  Task<> ServeConnection(std::unique_ptr<Stream> stream, ConnectionLimiter::Slot slot);
 
   Host* host_;
-  Lobby strangers_;  // Connections that have not shown a pass.
+  ConnectionLimiter strangers_;  // Connections that have not shown a pass.
   PassKeys passes_;
   uint64_t id_;
   std::function<int64_t()> unix_seconds_;

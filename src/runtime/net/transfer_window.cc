@@ -3,8 +3,8 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kLateMin = 100ms;
-constexpr Duration kLateAtFirst = 500ms;
+constexpr Duration kLateMin = 2 * kLateMargin / 5;
+constexpr Duration kLateAtFirst = 2 * kLateMargin;
 
 }  // namespace
 

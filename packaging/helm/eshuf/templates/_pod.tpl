@@ -2,6 +2,7 @@
 {{- define "eshuf.pod" -}}
 {{- $release := .chart.Release.Name }}
 {{- $values := .chart.Values }}
+{{- $moreDisks := untilStep 1 (ternary (int (.pool.disks | default 1)) 1 (eq .name "workers")) 1 }}
 {{- $isMeta := eq .name "meta" -}}
 serviceAccountName: {{ $release }}
 # Kubernetes would add variables such as ESHUF_PORT.
@@ -36,7 +37,11 @@ containers:
       - node
       - --coordinators={{ include "eshuf.hosts" .chart }}
       - --advertise=$(POD_HOST)
-      - --dir=/data/eshuf
+      {{- /* Each of several folders must exist. */}}
+      - --dir=/data{{ if not $moreDisks }}/eshuf{{ end }}
+      {{- range $moreDisks }}
+      - --dir=/data{{ . }}
+      {{- end }}
       - --secret-file=/secret/secret
       - --copies={{ $values.copies }}
       {{- if $values.tls.enabled }}
@@ -90,6 +95,9 @@ containers:
       capabilities: {drop: [ALL]}
     volumeMounts:
       - {name: data, mountPath: /data}
+      {{- range $moreDisks }}
+      - {name: data{{ . }}, mountPath: /data{{ . }}}
+      {{- end }}
       - {name: tmp, mountPath: /tmp}
       - {name: scripts, mountPath: /chart}
       - {name: secret, mountPath: /secret}

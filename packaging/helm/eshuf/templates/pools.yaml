@@ -1,10 +1,13 @@
 {{- $least := add1 .Values.copies }}
-{{- if and .Values.workers.replicas (gt $least 2) (lt (int .Values.workers.replicas) $least) }}
+{{- /* `int` makes 0 of "auto". */}}
+{{- $workers := int .Values.workers.replicas }}
+{{- if and $workers (gt $least 2) (lt $workers $least) }}
 {{- fail (printf "a dataset has %d copies, so the cluster needs at least %d workers" $least $least) }}
 {{- end }}
 {{- range $name := list "meta" "workers" "spot" }}
 {{- $pool := index $.Values $name }}
 {{- $labels := print (include "eshuf.labels" $) "\napp.kubernetes.io/component: " $name }}
+{{- $running := lookup "apps/v1" "StatefulSet" $.Release.Namespace (print $.Release.Name "-" $name) }}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
@@ -23,8 +26,11 @@ metadata:
   labels: {{- $labels | nindent 4 }}
 spec:
   serviceName: {{ $.Release.Name }}
-  {{- if not (kindIs "invalid" $pool.replicas) }}
+  {{- if ne (toString $pool.replicas) "auto" }}
   replicas: {{ $pool.replicas }}
+  {{- else if $running }}
+  # Kubernetes would shrink the pool to one pod if this field were taken away.
+  replicas: {{ $running.spec.replicas }}
   {{- end }}
   # No pod is ready before the others have started.
   podManagementPolicy: Parallel
@@ -37,7 +43,8 @@ spec:
     spec: {{- include "eshuf.pod" (dict "chart" $ "name" $name "pool" $pool) | nindent 6 }}
   {{- if ne $name "spot" }}
   volumeClaimTemplates:
-    - metadata: {name: data}
+    {{- range $disk := until (ternary (int ($pool.disks | default 1)) 1 (eq $name "workers")) }}
+    - metadata: {name: data{{ if $disk }}{{ $disk }}{{ end }}}
       spec:
         accessModes: [ReadWriteOnce]
         {{- with $pool.storageClassName }}
@@ -45,5 +52,6 @@ spec:
         {{- end }}
         resources:
           requests: {storage: {{ $pool.storage }}}
+    {{- end }}
   {{- end }}
 {{- end }}

@@ -1,6 +1,7 @@
 #include "cluster/client/load/dealer.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "cluster/protocol/load_timing.h"
 
@@ -99,6 +100,9 @@ void Dealer::Refresh() {
   refreshed_ = now;
   std::vector<size_t> places;
   std::vector<ReaderSpeeds> speeds;
+  std::vector<double> rooms;
+  const double load_bytes =
+      1 + (static_cast<double>(expected_bytes_) * std::max(session_->request().parts(), 1U));
   uint64_t read_bytes = 0;
   capacity_ = 0;
   for (const pb::UploadGrant::Worker& listed : session_->grant().workers()) {
@@ -111,6 +115,9 @@ void Dealer::Refresh() {
     CountTime(reader);
     if (!session_->placer().Takes(reader.id)) continue;
     places.push_back(places_.at(reader.id));
+    if (reader.free_bytes == 0) reader.free_bytes = listed.free_bytes();
+    rooms.push_back(reader.free_bytes == 0 ? HUGE_VAL
+                                           : static_cast<double>(reader.free_bytes) / load_bytes);
     ReaderSpeeds& speed = speeds.emplace_back();
     if (reader.busy >= kMeasuredTimeMin)
       speed.reading = static_cast<double>(reader.read_bytes) / Seconds(reader.busy);
@@ -118,8 +125,9 @@ void Dealer::Refresh() {
   }
   mean_read_bytes_ = read_bytes / std::max(session_->grant().workers_size(), 1);
   for (ReaderShare& share : shares_) share.weight = 0;
-  for (size_t next = 0; const double weight : WeighReaders(speeds))
-    shares_[places[next++]].weight = weight;
+  std::vector<double> weights = WeighReaders(speeds);
+  KeepRoom(weights, rooms);
+  for (size_t next = 0; const double weight : weights) shares_[places[next++]].weight = weight;
 }
 
 }  // namespace eshuf

@@ -25,7 +25,10 @@ class Dealer {
   void set_links(LinkSpeeds links) { links_ = std::move(links); }
 
   // Units of so many bytes of files are to be dealt.
-  void Expect(uint64_t bytes) { undealt_bytes_ += bytes; }
+  void Expect(uint64_t bytes) {
+    undealt_bytes_ += bytes;
+    expected_bytes_ += bytes;
+  }
 
   // Waits for the worker that should read a unit. As Setbacks::Choose, it may give none after a
   // pause. Report each choice's outcome to Settle.
@@ -44,8 +47,9 @@ class Dealer {
  private:
   struct Reader {
     WorkerId id;
-    size_t units = 0;  // That it has now.
+    size_t units = 0;  // The units that the worker has now.
     size_t units_max = 0;
+    uint64_t free_bytes = 0;  // Before it was given any unit. 0 if its coordinator does not say.
     uint64_t given_bytes = 0;
     uint64_t missed_bytes = 0;  // What the others had each read when it joined.
     uint64_t read_bytes = 0;
@@ -61,6 +65,7 @@ class Dealer {
 
   UploadSession* session_;
   LinkSpeeds links_;
+  uint64_t expected_bytes_ = 0;
   uint64_t undealt_bytes_ = 0;
   uint64_t mean_read_bytes_ = 0;
   size_t capacity_ = 0;

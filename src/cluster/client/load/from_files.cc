@@ -17,6 +17,7 @@
 #include "cluster/protocol/load_timing.h"
 #include "records/format/parquet_header.h"
 #include "records/s3/location.h"
+#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -38,18 +39,18 @@ constexpr size_t kUnitsOpenPerUnitRead = 2;
 constexpr size_t kWorkersHeaderBytesMax = 24 * kKiB;
 
 // Splits units of very many files, since a worker takes only small requests from a client.
-std::vector<pb::InputUnit> FitToRequests(const std::vector<pb::InputUnit>& units) {
+std::vector<pb::InputUnit> FitToRequests(std::vector<pb::InputUnit> units) {
   constexpr size_t kUnitMessageBytes = 24 * kKiB;
   std::vector<pb::InputUnit> fitted;
-  for (const pb::InputUnit& unit : units) {
+  for (pb::InputUnit& unit : units) {
     size_t bytes = kUnitMessageBytes;
-    for (const pb::Extent& extent : unit.extents()) {
+    for (pb::Extent& extent : *unit.mutable_extents()) {
       if (bytes >= kUnitMessageBytes) {
         fitted.emplace_back();
         bytes = 0;
       }
-      *fitted.back().add_extents() = extent;
       bytes += extent.ByteSizeLong();
+      *fitted.back().add_extents() = std::move(extent);
     }
   }
   return fitted;
@@ -58,7 +59,12 @@ std::vector<pb::InputUnit> FitToRequests(const std::vector<pb::InputUnit>& units
 class FileSource : public BatchSource {
  public:
   FileSource(const Inputs& inputs, const UploadSession& session)
-      : inputs_(&inputs), session_(&session) {}
+      : inputs_(&inputs), session_(&session) {
+    for (const pb::InputFile& file : inputs.files) {
+      bytes_ += file.size();
+      repeatable_ &= !file.stream();
+    }
+  }
 
   [[nodiscard]] pb::Format format() const override { return inputs_->format; }
 
@@ -80,15 +86,8 @@ class FileSource : public BatchSource {
     return UnitReader::Open(inputs_->format, units_[unit], limits, buffer);
   }
 
-  [[nodiscard]] uint64_t bytes() const override {
-    uint64_t bytes = 0;
-    for (const pb::InputFile& file : inputs_->files) bytes += file.size();
-    return bytes;
-  }
-
-  [[nodiscard]] bool repeatable() const override {
-    return std::ranges::none_of(inputs_->files, &pb::InputFile::stream);
-  }
+  [[nodiscard]] uint64_t bytes() const override { return bytes_; }
+  [[nodiscard]] bool repeatable() const override { return repeatable_; }
 
   [[nodiscard]] const pb::InputUnit& unit(size_t number) const { return units_[number]; }
   [[nodiscard]] const std::vector<pb::InputUnit>& units() const { return units_; }
@@ -96,6 +95,8 @@ class FileSource : public BatchSource {
  private:
   const Inputs* inputs_;
   const UploadSession* session_;
+  uint64_t bytes_ = 0;
+  bool repeatable_ = true;
   std::vector<pb::InputUnit> units_;
 };
 
@@ -188,7 +189,9 @@ class FileLoader : public UnitLoader {
     Result<> read = co_await Try(HaveRead(number));
     unit.by_worker = read.ok();
     if (cache_ && read.Is(ErrorKind::kNotFound)) {
-      throw Error(ErrorKind::kInvalid, "--cache is refused, since {}", read.error().what());
+      const bool is_outside = read.error().Has(codes::kOutsideRoots);
+      const ErrorCode code{ErrorKind::kInvalid, is_outside ? codes::kOutsideRoots.name : ""};
+      throw Error(code, "--cache is refused, since {}", read.error().what());
     }
     // Workers take rows of Parquet only up to a quarter of the largest record.
     const bool may_be_too_large =
@@ -233,7 +236,7 @@ class FileLoader : public UnitLoader {
   Task<> Ask(WorkerId worker, size_t number, Setbacks& setbacks, bool is_dealt) {
     ThrowIfStuck(worker);
     Host& host = session_->host();
-    const Duration patience = setbacks.Stretch(kUnitStepPatience);
+    const Duration timeout = setbacks.Stretch(kUnitStepTimeout);
     pb::LoadUnit request;
     request.set_upload(session_->request().upload());
     *request.mutable_roots() = session_->grant().roots();
@@ -245,13 +248,13 @@ class FileLoader : public UnitLoader {
     const Dictionary* const dictionary = part_->dictionary.get();
     request.set_dictionary_bytes(dictionary != nullptr ? dictionary->bytes().size() : 0);
     RpcClient::Call call =
-        co_await session_->rpc().Open(session_->placer().Address(worker).peer(), patience);
+        co_await session_->rpc().Open(session_->placer().Address(worker).peer(), timeout);
     co_await call->Send(request, dictionary != nullptr ? View(dictionary->bytes()) : "");
     LoadedUnit& unit = part_->units[number];
     unit.list.Clear();
     pb::UnitStep step;
     for (Instant moved = host.Now(); !step.last();) {
-      if (host.Now() - moved > patience) ThrowIfStuck(worker);
+      if (host.Now() - moved > timeout) ThrowIfStuck(worker);
       const pb::ReadCounts before = step.counts();
       co_await call->Receive(step);
       if (!step.has_counts()) *step.mutable_counts() = before;

@@ -18,13 +18,13 @@ namespace eshuf {
 namespace {
 
 // A block waits at several links in turn, and with less some of them run dry.
-constexpr Duration kQueueing = 400ms;
+constexpr FixedDuration kQueueing = 400ms;
 constexpr size_t kBlocksMin = 8;
 constexpr size_t kBlocksMax = 128;
 
 // Other parts fill the same queues. A client that gave way to them would leave its own link idle,
 // and end alone.
-constexpr Duration kSharedQueueing = 1200ms;
+constexpr Duration kSharedQueueing = 3 * kQueueing;
 
 // Any reader may have zstd's usual window, and two at a time that of --long=31.
 constexpr uint64_t kLongWindowBytes = 2 * kGiB;

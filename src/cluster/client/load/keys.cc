@@ -34,7 +34,7 @@ Task<> KeyChecker::CheckPart() {
 Task<> KeyChecker::CheckAllParts(const pb::JoinReply& reply) {
   ledger_ = NewLedger();
   for (const pb::Blob& stored : reply.keys_to_check()) {
-    const std::string bytes = co_await DownloadPatiently(*session_, stored);
+    const std::string bytes = co_await DownloadWithRetries(*session_, stored);
     pb::SampleKeys keys;
     if (!keys.ParseFromString(bytes)) {
       throw Error(ErrorKind::kInvalid, "{} holds no keys", stored.name());

@@ -7,7 +7,6 @@ namespace eshuf {
 namespace {
 
 constexpr size_t kAskedAtOnce = 32;
-constexpr Duration kPatience = 5s;
 
 Task<> IgnoreFailure(Task<> task) { (void)co_await Try(std::move(task)); }
 
@@ -25,7 +24,7 @@ Task<> Leftovers::Ask(UploadSession& session, pb::Peer worker) {
   pb::FindLeft request;
   request.set_upload(session.request().upload());
   request.set_part(session.request().part());
-  RpcClient::Call call = co_await session.rpc().Open(worker, kPatience);
+  RpcClient::Call call = co_await session.rpc().Open(worker, kCallTimeout);
   co_await call->Send(request);
   pb::LeftNames page;
   do {

@@ -15,7 +15,7 @@
 
 namespace eshuf {
 
-// It only says where to ask. A copy counts once its worker has checked it and signed for it.
+// This class only says where to ask. A copy counts once its worker has checked and signed for it.
 class Leftovers {
  public:
   // Asks the grant's workers. One that does not answer has none.

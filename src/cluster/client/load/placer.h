@@ -21,7 +21,7 @@
 namespace eshuf {
 
 // For how long a worker that keeps failing is left alone.
-inline constexpr Duration kShunMax = 8s;
+inline constexpr Duration kShunMax = 8 * kSlowPoll;
 
 // Tells PlaceCopy which workers are failing or lagging, and how many bytes each has been given.
 // First copies come out even by themselves. Among equals they go round the workers from a place
@@ -64,7 +64,7 @@ class Placer {
     return IsOffered(worker) && !IsShunned(workers_.at(worker));
   }
   [[nodiscard]] uint64_t TurnOf(WorkerId worker) const { return workers_.at(worker).turn; }
-  // One whose disk hangs is offered only if the copies cannot do without it.
+  // A worker whose disk hangs is offered only if the copies cannot do without it.
   [[nodiscard]] bool MayBeStuck(WorkerId worker) const {
     return !IsOffered(worker) || workers_.at(worker).listed.stuck();
   }
@@ -86,7 +86,7 @@ class Placer {
   // The index of the last offered holder without which enough machines and racks are left.
   [[nodiscard]] std::optional<int> SurplusHolder(const pb::Blob& blob) const;
 
-  // Those of the blob's holders that any grant has named.
+  // The blob's holders that any grant has named.
   [[nodiscard]] std::vector<pb::Peer> Holders(const pb::Blob& blob) const;
 
  private:

@@ -116,7 +116,7 @@ Task<size_t> PartRepair::Finish(google::protobuf::RepeatedPtrField<pb::DatasetFi
 
 Task<pb::RepairReply> PartRepair::Record() {
   UploadSession& session = part_->session;
-  for (Setbacks setbacks(session);; co_await session.host().Sleep(500ms)) {
+  for (Setbacks setbacks(session);; co_await session.host().Sleep(kHeartbeatInterval)) {
     const pb::RepairReply reply = co_await Ask(remade_);
     if (!reply.copies_missing()) co_return reply;
     setbacks.Note(
@@ -134,10 +134,10 @@ Task<> PartRepair::ReplaceCopies(pb::LoadedBlock& loaded) {
   co_await part_->sender.Replicate(loaded);
 }
 
-Task<pb::RepairReply> PartRepair::Ask(const pb::BlockList& mended) {
+Task<pb::RepairReply> PartRepair::Ask(const pb::BlockList& repaired) {
   UploadSession& session = part_->session;
-  const std::string bytes = mended.SerializeAsString();
-  for (Setbacks setbacks(session);; co_await session.host().Sleep(500ms)) {
+  const std::string bytes = repaired.SerializeAsString();
+  for (Setbacks setbacks(session);; co_await session.host().Sleep(kHeartbeatInterval)) {
     pb::LoadedBlock list;
     if (!bytes.empty()) {
       *list.mutable_block() = DescribeBytes(bytes, session.request(), "list");

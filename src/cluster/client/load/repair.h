@@ -35,7 +35,7 @@ class PartRepair {
 
   Task<pb::RepairReply> Record();  // What has been sent, with all its copies.
   Task<> ReplaceCopies(pb::LoadedBlock& loaded);
-  Task<pb::RepairReply> Ask(const pb::BlockList& mended);
+  Task<pb::RepairReply> Ask(const pb::BlockList& repaired);
   Task<> RemakeAll(const pb::RepairReply& lost);
   Task<> RemakeFrom(size_t unit, std::vector<pb::LostBlock> blocks,
                     const DictionariesById& dictionaries);

@@ -9,24 +9,18 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kGiveUpAfter = 120s;
 constexpr int kFailuresBesideProgressMax = 10;
-constexpr Duration kWaitWorthTelling = 3s;
-constexpr Duration kCallPatience = 5s;
 
 // A call is given up for another worker once it has taken this long, and this many times as long
 // as other calls take. So a paused worker costs a second, and a slow link costs nothing.
-constexpr Duration kOverdueMin = 1s;
+constexpr Duration kOverdueMin = 4 * kLateMargin;
 constexpr int kOverdueFactor = 4;
 
-// For how long two workers are not asked to pass a block to each other, once that has failed.
-constexpr Duration kLinkRest = 30s;
-
 // When all calls are slow, only a new grant tells whether their workers are dead.
-constexpr Duration kAskIfDeadAfter = 3s;
+constexpr Duration kAskIfDeadAfter = kDeadAfter + kHeartbeatInterval;
 
 // With no call ending for this long, the load is waiting for its late ones.
-constexpr Duration kStandstill = 100ms;
+constexpr Duration kStandstill = kFastPoll;
 
 // Packing is in place, and the bytes may be needed again.
 Task<> SendPacked(Channel& channel, std::string_view bytes) {
@@ -37,9 +31,9 @@ Task<> SendPacked(Channel& channel, std::string_view bytes) {
   }
 }
 
-Task<> Ask(RpcClient& rpc, const pb::Peer& worker, Duration patience, const Message& request,
+Task<> Ask(RpcClient& rpc, const pb::Peer& worker, Duration timeout, const Message& request,
            BlobBytes bytes, bool coded, pb::Receipt& receipt) {
-  RpcClient::Call call = co_await rpc.Open(worker, patience);
+  RpcClient::Call call = co_await rpc.Open(worker, timeout);
   co_await call->Send(request);
   for (const std::string_view part : bytes.parts) {
     co_await (call->has_packer() && !coded ? SendPacked(call.channel(), part)
@@ -56,9 +50,9 @@ Task<std::optional<Placer::Choice>> Setbacks::Choose(const pb::Blob& blob) {
     co_return choice;
   // A worker that is only left alone for a while gets a last try. So does one that has just
   // recovered, of which the news takes a few seconds.
-  GiveUpIfLate(kShunMax + 1s);
+  GiveUpIfLate(kShunMax + (2 * kHeartbeatInterval));
   session_->Complain();
-  co_await session_->host().Sleep(50ms);
+  co_await session_->host().Sleep(kFastPoll / 2);
   co_return std::nullopt;
 }
 
@@ -91,17 +85,17 @@ void Setbacks::GiveUpIfLate(Duration grace) {
   if (!since_) since_ = now;
   const Error& cause = session_->last_failure();
   const std::string& wait = session_->grant().waits_for();
-  if (!wait.empty() && now - *since_ > kWaitWorthTelling) session_->TellOfWait();
-  if (now - *since_ < kGiveUpAfter + grace) return;
+  if (!wait.empty() && now - *since_ > kDelayWorthTelling) session_->TellOfWait();
+  if (now - *since_ < OutageTolerated() + grace) return;
   if (!wait.empty()) {
     throw Error(ErrorKind::kUnavailable, "the load has waited {:.0f} s for {}. Then run it again",
-                Seconds(kGiveUpAfter), wait);
+                Seconds(OutageTolerated()), wait);
   }
   session_->ThrowIfLapsed(ErrorKind::kUnavailable);
   const bool is_full = cause.kind() == ErrorKind::kExhausted;
-  throw Error(is_full ? cause.kind() : ErrorKind::kUnavailable,
+  throw Error(is_full ? cause.code() : ErrorCode{ErrorKind::kUnavailable, ""},
               "could not store {} copies on different machines in {:.0f} s: {}",
-              session_->grant().copies(), Seconds(kGiveUpAfter), cause.what());
+              session_->grant().copies(), Seconds(OutageTolerated()), cause.what());
 }
 
 Task<> BlockSender::Store(pb::LoadedBlock& loaded, BlobBytes bytes) {
@@ -122,7 +116,7 @@ Task<> BlockSender::AdoptLeftovers(pb::LoadedBlock& loaded) {
     with_it.add_holders(worker);
     if (placer.MachinesOf(with_it).size() == placer.MachinesOf(blob).size()) continue;
     pb::Receipt receipt;
-    if (!(co_await Try(Call(worker, loaded.block(), {}, kCallPatience, receipt))).ok()) continue;
+    if (!(co_await Try(Call(worker, loaded.block(), {}, kCallTimeout, receipt))).ok()) continue;
     blob.add_holders(worker);
     loaded.add_receipts(receipt.signature());
   }
@@ -168,7 +162,7 @@ Task<> BlockSender::RenewReceipts(pb::LoadedBlock& loaded, bool also_fresh) {
     const WorkerId holder(loaded.block().blob().holders(index));
     if (!(also_fresh ? placer.IsOffered(holder) : placer.IsStale(loaded, index))) continue;
     pb::Receipt receipt;
-    if ((co_await Try(Call(holder, loaded.block(), {}, kCallPatience, receipt))).ok())
+    if ((co_await Try(Call(holder, loaded.block(), {}, kCallTimeout, receipt))).ok())
       loaded.set_receipts(index, receipt.signature());
   }
 }
@@ -200,7 +194,7 @@ Task<> BlockSender::TryWorker(Placer::Choice choice, pb::LoadedBlock& loaded, Bl
   const WorkerId source = blob.holders().empty() ? WorkerId(0) : SourcesOf(blob).front();
   const Link link = std::minmax(source, choice.worker);
   std::erase_if(failed_links_,
-                [&](const auto& one) { return one.second + kLinkRest < host.Now(); });
+                [&](const auto& one) { return one.second + kFaultMemory < host.Now(); });
   // After a failure the holders are suspects too, so the bytes go straight to the next worker.
   if (!blob.holders().empty() && !setbacks.any() && !failed_links_.contains(link)) bytes = {};
   const Result<> added = co_await Try(AddCopy(choice, loaded, bytes, setbacks));
@@ -217,9 +211,9 @@ Task<> BlockSender::AddCopy(Placer::Choice choice, pb::LoadedBlock& loaded, Blob
   pb::Blob& blob = *loaded.mutable_block()->mutable_blob();
   const WorkerId worker = choice.worker;
   pb::Receipt receipt;
-  const Duration patience = setbacks.Stretch(kCallPatience);
-  co_await Race(host, Call(worker, loaded.block(), bytes, patience, receipt),
-                Race(host, CallWhenLate(worker, loaded.block(), bytes, patience, receipt),
+  const Duration timeout = setbacks.Stretch(kCallTimeout);
+  co_await Race(host, Call(worker, loaded.block(), bytes, timeout, receipt),
+                Race(host, CallWhenLate(worker, loaded.block(), bytes, timeout, receipt),
                      ThrowWhenOverdue(worker, blob.size(), setbacks)));
   last_success_ = host.Now();
   // Beside a copy that crosses no link, all others would seem overdue.
@@ -240,8 +234,8 @@ void BlockSender::NoteTime(uint64_t bytes, bool sent, Duration took) {
   slow_call_ = std::max(took, slow_call_.value_or(0s) * 63 / 64);
 }
 
-Task<> BlockSender::Call(WorkerId worker, const pb::Block& block, BlobBytes bytes,
-                         Duration patience, pb::Receipt& receipt) {
+Task<> BlockSender::Call(WorkerId worker, const pb::Block& block, BlobBytes bytes, Duration timeout,
+                         pb::Receipt& receipt) {
   const pb::Blob& blob = block.blob();
   const Placer& placer = session_->placer();
   const pb::Peer peer = placer.Address(worker).peer();
@@ -258,7 +252,7 @@ Task<> BlockSender::Call(WorkerId worker, const pb::Block& block, BlobBytes byte
   const Message& request = bytes.empty() ? static_cast<const Message&>(copy) : store;
   pb::Receipt answer;  // Its own, since a second call may end at the same time.
   co_await session_->bulk().Run(worker, [&](RpcClient& rpc) {
-    return Ask(rpc, peer, patience, request, bytes, block.dictionary() != 0, answer);
+    return Ask(rpc, peer, timeout, request, bytes, block.dictionary() != 0, answer);
   });
   receipt = answer;
 }
@@ -267,7 +261,7 @@ Task<> BlockSender::Call(WorkerId worker, const pb::Block& block, BlobBytes byte
 // other calls succeed, a late one has mostly met a queue, and a second would only add to that.
 // So each second call that gains nothing doubles the wait for the next.
 Task<> BlockSender::CallWhenLate(WorkerId worker, const pb::Block& block, BlobBytes bytes,
-                                 Duration patience, pb::Receipt& receipt) {
+                                 Duration timeout, pb::Receipt& receipt) {
   Host& host = session_->host();
   const CallTimes& times = call_times_[bytes.empty() ? 0 : 1];
   const auto due = [&, began = host.Now()] {
@@ -281,7 +275,7 @@ Task<> BlockSender::CallWhenLate(WorkerId worker, const pb::Block& block, BlobBy
     turn = co_await second_calls_.Acquire();
   }
   ++second_calls_in_vain_;
-  co_await Call(worker, block, bytes, patience, receipt);
+  co_await Call(worker, block, bytes, timeout, receipt);
   second_calls_in_vain_ = 0;
 }
 
@@ -299,14 +293,14 @@ Task<> BlockSender::ThrowWhenOverdue(WorkerId worker, uint64_t bytes, const Setb
          host.Now() - began < setbacks.Stretch(measure() * kOverdueFactor)) {
     if (host.Now() - began > kAskIfDeadAfter) session_->Complain();
     if (!session_->placer().IsOffered(worker)) break;
-    co_await host.Sleep(250ms);
+    co_await host.Sleep(kSlowPoll / 4);
   }
   throw Error(ErrorKind::kUnavailable, "worker {} took over {:.1f} s for one block",
               session_->placer().Address(worker).peer().address(), Seconds(host.Now() - began));
 }
 
-Task<std::string> DownloadPatiently(UploadSession& session, const pb::Blob& blob) {
-  for (Setbacks setbacks(session);; co_await session.host().Sleep(500ms)) {
+Task<std::string> DownloadWithRetries(UploadSession& session, const pb::Blob& blob) {
+  for (Setbacks setbacks(session);; co_await session.host().Sleep(kHeartbeatInterval)) {
     Result<std::string> bytes = co_await Try(session.Download(blob));
     if (bytes.ok()) co_return std::move(bytes.value());
     setbacks.Note(bytes.error());

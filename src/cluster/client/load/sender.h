@@ -52,7 +52,7 @@ class Setbacks {
 };
 
 // As UploadSession::Download, but it gives up only as Setbacks does.
-Task<std::string> DownloadPatiently(UploadSession& session, const pb::Blob& blob);
+Task<std::string> DownloadWithRetries(UploadSession& session, const pb::Blob& blob);
 
 // A blob in memory. It may have two parts, as a batch has its records and their sizes.
 struct BlobBytes {
@@ -102,9 +102,9 @@ class BlockSender {
   [[nodiscard]] std::vector<WorkerId> SourcesOf(const pb::Blob& blob) const;
   Task<> AddCopy(Placer::Choice choice, pb::LoadedBlock& loaded, BlobBytes bytes,
                  const Setbacks& setbacks);
-  Task<> Call(WorkerId worker, const pb::Block& block, BlobBytes bytes, Duration patience,
+  Task<> Call(WorkerId worker, const pb::Block& block, BlobBytes bytes, Duration timeout,
               pb::Receipt& receipt);
-  Task<> CallWhenLate(WorkerId worker, const pb::Block& block, BlobBytes bytes, Duration patience,
+  Task<> CallWhenLate(WorkerId worker, const pb::Block& block, BlobBytes bytes, Duration timeout,
                       pb::Receipt& receipt);
   Task<> ThrowWhenOverdue(WorkerId worker, uint64_t bytes, const Setbacks& setbacks);
   void NoteTime(uint64_t bytes, bool sent, Duration took);

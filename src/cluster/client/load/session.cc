@@ -13,9 +13,8 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kGrantPatience = 5s;
-constexpr Duration kSealPatience = 8s;
-constexpr Duration kRepairPatience = 60s;
+constexpr Duration kSealTimeout = 2 * kEtcdCallTimeout;
+constexpr Duration kRepairTimeout = 12 * kCallTimeout;
 constexpr uint64_t kListBytesJoinedInAMillisecond = 16 * kKiB;  // At least.
 
 // With those of ParallelRpc and the calls under way, this stays within the usual 1,024 descriptors.
@@ -36,7 +35,7 @@ UploadSession::UploadSession(ApiClient& api, pb::UploadRequest request)
 Task<> UploadSession::Renew() {
   pb::UploadGrant grant;
   co_await Insist("/v1/uploads", request_, grant,
-                  request_.upload() == 0 ? kGrantPatience : kRenewalPatience);
+                  request_.upload() == 0 ? kCallTimeout : kRenewalTimeout);
   if (request_.upload() != 0 && sending_) ThrowIfLapsed(ErrorKind::kNotFound);
   renewed_ = host().Now();
   if (request_.upload() == 0) {
@@ -116,14 +115,14 @@ Task<std::string> UploadSession::ProposeDictionary(const std::string& dictionary
   *proposal.mutable_upload() = request_;
   proposal.set_dictionary(dictionary);
   pb::DictionaryProposal first;
-  co_await Insist("/v1/uploads/dictionary", proposal, first, kGrantPatience);
+  co_await Insist("/v1/uploads/dictionary", proposal, first, kCallTimeout);
   co_return first.dictionary();
 }
 
 Task<pb::TrimRequest> UploadSession::Trim(pb::TrimRequest request) {
   *request.mutable_upload() = request_;
   pb::TrimRequest reply;
-  co_await Post("/v1/uploads/trim", request, reply, kGrantPatience);
+  co_await Post("/v1/uploads/trim", request, reply, kCallTimeout);
   co_return reply;
 }
 
@@ -134,12 +133,12 @@ Task<pb::SealReply> UploadSession::Seal(const pb::PartSummary& part, const pb::L
   request.set_in_place(part.in_place());
   *request.mutable_list() = list;
   // A seal that has failed may need slow disks, first for their tests and then for its document.
-  const Duration patience = (std::exchange(seal_failed_, true) ? kLoadSilenceMax : kSealPatience) +
-                            (1s * (list.block().blob().size() / kMiB));
+  const Duration timeout = (std::exchange(seal_failed_, true) ? kLoadSilenceMax : kSealTimeout) +
+                           (1s * (list.block().blob().size() / kMiB));
   list_bytes_ = list.block().blob().size();
   pb::SealReply reply;
   sealing_ = true;
-  const Result<> sealed = co_await Try(Post("/v1/uploads/seal", request, reply, patience));
+  const Result<> sealed = co_await Try(Post("/v1/uploads/seal", request, reply, timeout));
   sealing_ = false;
   sealed.ThrowIfFailed();
   seal_failed_ = false;
@@ -149,9 +148,10 @@ Task<pb::SealReply> UploadSession::Seal(const pb::PartSummary& part, const pb::L
 Task<pb::JoinReply> UploadSession::Join(pb::JoinRequest request) {
   *request.mutable_upload() = request_;
   pb::JoinReply reply;
-  const Duration for_each_part = 50ms + (1ms * (list_bytes_ / kListBytesJoinedInAMillisecond));
+  const Duration for_each_part =
+      (kCallTimeout / 100) + (1ms * (list_bytes_ / kListBytesJoinedInAMillisecond));
   co_await Insist("/v1/uploads/join", request, reply,
-                  kSealPatience + (for_each_part * request_.parts()));
+                  kSealTimeout + (for_each_part * request_.parts()));
   co_return reply;
 }
 
@@ -160,13 +160,13 @@ Task<pb::RepairReply> UploadSession::Repair(const pb::LoadedBlock& list) {
   *request.mutable_upload() = request_;
   *request.mutable_list() = list;
   pb::RepairReply reply;
-  co_await Post("/v1/uploads/repair", request, reply, kRepairPatience);
+  co_await Post("/v1/uploads/repair", request, reply, kRepairTimeout);
   co_return reply;
 }
 
 Task<std::string> UploadSession::Download(const pb::Blob& blob) {
   RpcClient rpc(host(), grant_.read_pass());
-  RemoteBlobStream stream(rpc, blob, placer_.Holders(blob), 0, blob.size(), kGrantPatience);
+  RemoteBlobStream stream(rpc, blob, placer_.Holders(blob), 0, blob.size(), kCallTimeout);
   std::string bytes(blob.size(), '\0');
   co_await stream.ReadAll(bytes);
   co_return bytes;
@@ -176,31 +176,32 @@ Task<> UploadSession::Abandon(bool may_resume) {
   if (request_.upload() == 0) co_return;
   request_.set_may_resume(may_resume);
   pb::Empty reply;
-  const Result<> outcome = co_await Try(Within(host(), kGrantPatience, "abandoning the upload",
-                                               Post("/v1/uploads/abandon", request_, reply, 2s)));
+  const Result<> outcome =
+      co_await Try(Within(host(), kCallTimeout, "abandoning the upload",
+                          Post("/v1/uploads/abandon", request_, reply, kLookupTimeout)));
   if (!outcome.ok()) host().Log("upload_left_to_expire", "{}", outcome.error().what());
 }
 
 Task<> UploadSession::Insist(std::string path, const Message& request, Message& reply,
-                             Duration patience) {
+                             Duration timeout) {
   for (const Instant began = host().Now();;) {
-    const Result<> posted = co_await Try(Post(path, request, reply, patience));
+    const Result<> posted = co_await Try(Post(path, request, reply, timeout));
     if (!posted.Is(ErrorKind::kUnavailable) || request_.upload() == 0 ||
         host().Now() - began >= kLoadSilenceMax) {
       co_return posted.ThrowIfFailed();
     }
     // What takes as long as a seal may be waiting for a slow disk.
-    if (patience >= kSealPatience) patience = std::max(patience, kLoadSilenceMax);
+    if (timeout >= kSealTimeout) timeout = std::max(timeout, kLoadSilenceMax);
   }
 }
 
 Task<> UploadSession::Post(std::string path, const Message& request, Message& reply,
-                           Duration patience) {
+                           Duration timeout) {
   HttpRequest post{.method = "POST",
                    .path = std::move(path),
                    .headers = {{"content-type", "application/x-protobuf"}},
                    .body = request.SerializeAsString()};
-  const HttpResponse response = co_await api_->Send(std::move(post), patience);
+  const HttpResponse response = co_await api_->Send(std::move(post), timeout);
   if (!reply.ParseFromString(response.body)) {
     throw Error(ErrorKind::kUnavailable, "the coordinator's answer is not a {}",
                 reply.GetTypeName());

@@ -86,10 +86,10 @@ class UploadSession {
   Placer& placer() { return placer_; }
 
  private:
-  Task<> Post(std::string path, const Message& request, Message& reply, Duration patience);
+  Task<> Post(std::string path, const Message& request, Message& reply, Duration timeout);
 
   // As Post, for as long as a load may be without a coordinator.
-  Task<> Insist(std::string path, const Message& request, Message& reply, Duration patience);
+  Task<> Insist(std::string path, const Message& request, Message& reply, Duration timeout);
 
   ApiClient* api_;
   pb::UploadRequest request_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <numeric>
 #include <utility>
 
 #include "runtime/base/error.h"
@@ -17,6 +18,8 @@ constexpr double kSpreadMax = 8;
 
 // A worker with a quick link may read this many times as long as the load would otherwise take.
 constexpr double kReadingStretchMax = 2;
+
+constexpr double kRoomForEachByte = 3;
 
 // `sorted` points at speeds. Each becomes the mean of its group.
 void Group(std::span<double* const> sorted) {
@@ -62,6 +65,28 @@ std::vector<double> WeighReaders(std::span<const ReaderSpeeds> readers) {
   }
   CHECK(std::ranges::all_of(weights, [](double weight) { return weight > 0; }));
   return weights;
+}
+
+// What one reader loses raises the others' shares, which may then pass their limits too.
+void KeepRoom(std::span<double> weights, std::span<const double> rooms) {
+  const double even = 1.0 / static_cast<double>(weights.size());
+  const auto most_of = [&](size_t index) {
+    return std::max(even, rooms[index] / kRoomForEachByte);
+  };
+  std::vector<size_t> line(weights.size());
+  std::iota(line.begin(), line.end(), 0);
+  std::ranges::sort(line, {}, [&](size_t index) { return most_of(index) / weights[index]; });
+  double weight_left = std::reduce(weights.begin(), weights.end());
+  double share_left = 1;
+  size_t limited = 0;
+  for (; limited + 1 < line.size(); ++limited) {
+    const size_t index = line[limited];
+    if (share_left * weights[index] / weight_left <= most_of(index)) break;
+    weight_left -= weights[index];
+    share_left -= most_of(index);
+  }
+  for (const size_t index : std::span(line).first(limited))
+    weights[index] = most_of(index) * weight_left / share_left;
 }
 
 std::optional<size_t> PickReader(std::span<const ReaderShare> readers, uint64_t unit_bytes,

@@ -19,9 +19,14 @@ struct ReaderSpeeds {
 // about the same speed get the same weight.
 std::vector<double> WeighReaders(std::span<const ReaderSpeeds> readers);
 
+// Takes weight from each reader whose speed would give it more than both an even share of the load
+// and a third of its room, since a job needs as much again for an epoch and for its spares. `rooms`
+// are shares of the load.
+void KeepRoom(std::span<double> weights, std::span<const double> rooms);
+
 struct ReaderShare {
   double weight = 0;   // 0 if it takes no unit just now.
-  uint64_t bytes = 0;  // That it has been given, or has missed by joining late.
+  uint64_t bytes = 0;  // The bytes that the worker has been given, or has missed by joining late.
   bool has_room = false;
   uint64_t turn = 0;  // Decides among equals.
 };

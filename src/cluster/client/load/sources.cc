@@ -16,6 +16,8 @@
 #include "records/format/megatron_index.h"
 #include "records/format/parquet_header.h"
 #include "records/s3/location.h"
+#include "runtime/base/bytes.h"
+#include "runtime/base/crypto.h"
 
 namespace eshuf {
 namespace {
@@ -37,6 +39,24 @@ std::vector<uint64_t> RecordsOfEach(const Inputs& inputs, const pb::BlockList& w
   }
   return each;
 }
+
+// Resolves the links of many paths, and those of each folder only once.
+class RealPaths {
+ public:
+  // As std::filesystem::weakly_canonical.
+  std::string Of(const std::string& path) {
+    char target = 0;
+    const bool is_no_link = readlink(path.c_str(), &target, 1) < 0 && errno == EINVAL;
+    if (!is_no_link) return std::filesystem::weakly_canonical(path);
+    const std::string_view name = LastComponent(path);
+    const auto [folder, is_new] = folders_.try_emplace(path.substr(0, path.size() - name.size()));
+    if (is_new) folder->second = std::filesystem::weakly_canonical(folder->first + '.');
+    return JoinPath(folder->second, name);
+  }
+
+ private:
+  std::unordered_map<std::string, std::string> folders_;
+};
 
 bool IsLocalFile(const pb::InputFile& file) { return !file.stream() && !IsS3Url(file.path()); }
 
@@ -112,28 +132,23 @@ std::string LastingPath(const std::string& path) {
   return lasting;
 }
 
-std::string RealPaths::Of(const std::string& path) {
-  char target = 0;
-  const bool is_no_link = readlink(path.c_str(), &target, 1) < 0 && errno == EINVAL;
-  if (!is_no_link) return std::filesystem::weakly_canonical(path);
-  const std::string_view name = LastComponent(path);
-  const auto [folder, is_new] = folders_.try_emplace(path.substr(0, path.size() - name.size()));
-  if (is_new) folder->second = std::filesystem::weakly_canonical(folder->first + '.');
-  return JoinPath(folder->second, name);
-}
-
-void FindRealPaths(Inputs& inputs) {
+FileIdentities IdentifyFiles(Inputs& inputs) {
   RealPaths paths;
   const auto find = [&](const std::string& path) {
-    if (std::string real = paths.Of(path); real != LastingPath(path)) {
-      inputs.real_paths[path] = std::move(real);
-    }
+    if (IsS3Url(path)) return path;
+    std::string real = paths.Of(path);
+    if (real != LastingPath(path)) inputs.real_paths[path] = real;
+    return real;
   };
+  FileIdentities identities(inputs.files.size());
   for (const pb::InputFile& file : inputs.files) {
-    if (!IsLocalFile(file)) continue;
-    find(file.path());
+    if (file.stream()) continue;
+    const std::string text =
+        fmt::format("{}:{}:{}", file.size(), file.version(), find(file.path()));
+    identities[file.path()] = LoadAs<uint64_t>(Sha256(text).data());
     if (file.has_index()) find(file.index().path());
   }
+  return identities;
 }
 
 void ListEachFile(const Inputs& inputs, pb::BlockList& whole) {
@@ -165,11 +180,10 @@ void NoteSources(const Inputs& inputs, std::span<const pb::InputUnit> planned,
   NoteBeginnings(planned, loaded, whole);
   const std::unordered_set<std::string_view> read_by_workers = ReadByWorkers(planned, loaded);
   const std::vector<std::string> folders(roots.roots().begin(), roots.roots().end());
-  const std::vector<uint64_t> records = RecordsOfEach(inputs, whole);
   auto next = whole.mutable_files()->begin();
-  for (size_t index = 0; index < records.size(); ++index) {
-    if (records[index] == 0) continue;
-    const pb::InputFile& input = inputs.files[index];
+  for (const pb::InputFile& input : inputs.files) {
+    // An input without records has no entry.
+    if (next == whole.mutable_files()->end() || next->path() != input.path()) continue;
     pb::DatasetFile& file = *next++;
     if (read_by_workers.contains(input.path())) {
       SetSource(inputs, input, input.path(), file);

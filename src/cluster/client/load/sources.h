@@ -3,6 +3,7 @@
 
 #include <span>
 #include <string>
+#include <string_view>
 #include <unordered_map>
 
 #include "cluster/client/load/units.h"
@@ -18,18 +19,11 @@ void RequireCacheable(const Inputs& inputs);
 // is in it.
 std::string LastingPath(const std::string& path);
 
-// Resolves the links of many paths, and those of each folder only once. Calls block.
-class RealPaths {
- public:
-  // As std::filesystem::weakly_canonical.
-  std::string Of(const std::string& path);
+// By path. See pb::DatasetFile::identity.
+using FileIdentities = std::unordered_map<std::string_view, uint64_t>;
 
- private:
-  std::unordered_map<std::string, std::string> folders_;
-};
-
-// Fills in Inputs::real_paths. It blocks.
-void FindRealPaths(Inputs& inputs);
+// Follows the links on the way to each file, and fills in Inputs::real_paths. It blocks.
+FileIdentities IdentifyFiles(Inputs& inputs);
 
 // Gives the list of all units one entry for each input with records, also if it is given several
 // times in a row, and notes the inputs without any.

@@ -53,7 +53,7 @@ class StoredPart {
       sequences_[index] = known->second;
       co_return;
     }
-    const std::string bytes = co_await DownloadPatiently(*session_, blocks_[index]->blob());
+    const std::string bytes = co_await DownloadWithRetries(*session_, blocks_[index]->blob());
     co_await session_->host().Offload(
         [&] { sequences_[index] = Hash(*blocks_[index], bytes).value(); });
   }

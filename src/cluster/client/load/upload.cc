@@ -3,12 +3,11 @@
 #include <algorithm>
 #include <filesystem>
 #include <numeric>
-#include <unordered_map>
 #include <utility>
 #include <vector>
 
-#include "cluster/client/load/mender.h"
 #include "cluster/client/load/repair.h"
+#include "cluster/client/load/rereplicator.h"
 #include "cluster/client/load/sources.h"
 #include "cluster/client/load/stored_part.h"
 #include "cluster/client/load/units.h"
@@ -16,12 +15,14 @@
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_blocks.h"
 #include "cluster/protocol/load_timing.h"
-#include "records/s3/location.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
+#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
+
+constexpr size_t kFilesWorthAThread = 100;
 
 pb::UploadRequest RequestFor(const AddOptions& options) {
   pb::UploadRequest request;
@@ -43,26 +44,10 @@ uint64_t HashOfPlaces(const Inputs& inputs) {
   return LoadAs<uint64_t>(Sha256(places).data()) | 1;
 }
 
-// By path. See pb::DatasetFile::identity.
-using Identities = std::unordered_map<std::string, uint64_t>;
-
-Identities IdentitiesOf(const Inputs& inputs) {
-  Identities identities(inputs.files.size());
-  RealPaths real_paths;
-  for (const pb::InputFile& file : inputs.files) {
-    if (file.stream()) continue;
-    const std::string path = IsS3Url(file.path()) ? file.path() : real_paths.Of(file.path());
-    identities[file.path()] =
-        LoadAs<uint64_t>(Sha256(fmt::format("{}:{}:{}", file.size(), file.version(), path)).data());
-  }
-  return identities;
-}
-
 class Upload {
  public:
   Upload(PartLoad& part, UnitLoader& loader, Inputs* inputs = nullptr, uint64_t in_place = 0)
       : part_(&part), session_(&part.session), loader_(&loader), inputs_(inputs) {
-    if (inputs != nullptr) identities_ = IdentitiesOf(*inputs);
     *result_.summary.mutable_format() = part.format;
     result_.summary.mutable_format()->clear_guessed();  // It makes no part differ from another.
     result_.summary.set_in_place(in_place);
@@ -86,13 +71,13 @@ class Upload {
   }
 
  private:
-  // Full disks would end the load too, but only after its patience.
+  // Full disks would end the load too, but only after its timeout.
   Task<> UntilTooLarge(uint64_t bytes_max) {
     while (session_->request().bytes_sent() <= bytes_max &&
            session_->last_failure().kind() != ErrorKind::kExhausted) {
       co_await session_->host().Sleep(kRenewalGapMin);
     }
-    throw Error(ErrorKind::kExhausted, "the disks have too little room for plain records");
+    throw Error(codes::kNoRoom, "the disks have too little room for plain records");
   }
 
   Task<> LoadAndSeal() {
@@ -109,21 +94,24 @@ class Upload {
       }
     }
     part_->units.resize(co_await loader_->Plan());
+    TaskGroup beside(session_->host());
+    beside.Spawn(Identify());
     PartRepair repair(*part_, loader_->source());
     if (session_->repairing() && !loader_->source().repeatable()) {
       co_await repair.RemakeWhileLoading();
     } else {
       std::vector<size_t> all(part_->units.size());
       std::iota(all.begin(), all.end(), 0);
-      co_await mender_.MendDuring(loader_->Load(std::move(all)));
+      co_await rereplicator_.RereplicateDuring(loader_->Load(std::move(all)));
     }
+    co_await beside.Join();
     if (part_->keys) co_await part_->keys->CheckPart();
     if (session_->sending()) reply = co_await Seal();
     *result_.summary.mutable_digest() = DigestOfUnits();
     pb::Digest& stored = *reply.mutable_summary()->mutable_digest();
     if (reply.has_document() && FromMessage(stored) == FromMessage(result_.summary.digest())) {
       // Lost blocks cannot be read back, but each is compared as it is made again.
-      const std::string document = co_await DownloadPatiently(*session_, reply.document());
+      const std::string document = co_await DownloadWithRetries(*session_, reply.document());
       if (session_->repairing()) co_await repair.Finish({});
       const uint64_t sequence =
           co_await ReadStoredSequence(*session_, reply, document, repair.sequences());
@@ -143,12 +131,19 @@ class Upload {
     if (result_.parts_missing == 0 || result_.repeated) co_await Join();
   }
 
+  Task<> Identify() {
+    if (inputs_ == nullptr) co_return;
+    const auto identify = [this] { identities_ = IdentifyFiles(*inputs_); };
+    if (inputs_->files.size() < kFilesWorthAThread) co_return identify();
+    co_await session_->host().Offload(identify);
+  }
+
   Task<pb::SealReply> Seal() {
     Setbacks setbacks(*session_);
     while (true) {
       // This finds out quickly which workers are gone, and which coordinator answers.
       co_await session_->Renew();
-      co_await mender_.MendAll();
+      co_await rereplicator_.RereplicateAll();
       const std::string bytes = WholeList().SerializeAsString();
       pb::LoadedBlock list;
       if (!bytes.empty()) {
@@ -162,9 +157,9 @@ class Upload {
       }
       const pb::SealReply& reply = sealed.value();
       if (!reply.copies_missing()) co_return reply;
-      mender_.NoteRefusal(reply);
+      rereplicator_.NoteRefusal(reply);
       session_->placer().ForgetSilences();
-      if (setbacks.any()) co_await session_->host().Sleep(500ms);
+      if (setbacks.any()) co_await session_->host().Sleep(kHeartbeatInterval);
       setbacks.Note(
           Error(ErrorKind::kUnavailable, "workers that held copies are gone, or have lost them"));
     }
@@ -194,7 +189,8 @@ class Upload {
     for (const LoadedUnit& unit : part_->units) AppendBlocks(list, unit.list);
     if (inputs_ != nullptr) ListEachFile(*inputs_, list);
     for (pb::DatasetFile& file : *list.mutable_files()) {
-      if (identities_.contains(file.path())) file.set_identity(identities_.at(file.path()));
+      const auto found = identities_.find(file.path());
+      if (found != identities_.end()) file.set_identity(found->second);
     }
     loader_->AddSources(list);
     if (const Dictionary* dictionary = part_->dictionary.get())
@@ -216,8 +212,8 @@ class Upload {
   UploadSession* session_;
   UnitLoader* loader_;
   Inputs* inputs_;  // If the records come from files.
-  Identities identities_;
-  Mender mender_{*part_, *loader_};
+  FileIdentities identities_;
+  Rereplicator rereplicator_{*part_, *loader_};
   AddResult result_;
 };
 

@@ -24,7 +24,7 @@
 namespace eshuf {
 
 struct JobReaderOptions {
-  Duration patience = kReadPatienceDefault;
+  Duration patience = OutageTolerated();
   size_t lane_bytes = kMiB;
   size_t lanes = 64;
   bool with_input_digest = false;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <iterator>
 #include <ranges>
 #include <set>
 #include <span>
@@ -21,7 +22,7 @@ namespace {
 constexpr uint64_t kPieceBytesMax = 32 * kMiB;
 constexpr int kPiecesAtOnceMax = 4096;
 constexpr uint64_t kRowsAtOnce = 4096;
-constexpr Duration kPiecePatience = 20s;
+constexpr Duration kPieceTimeout = 2 * kDiskTestMax;
 constexpr size_t kSegmentsAtOnceMax = 256;
 
 // A stretch of a blob, or of its decoded records, that has records of at most one shard.
@@ -31,6 +32,29 @@ struct Piece {
   uint64_t size = 0;
   uint32_t crc = 0;
 };
+
+// What the holders of one segment have said of their copies.
+struct Findings {
+  PlacedSegment placed;
+  std::set<WorkerId> good;
+  std::set<WorkerId> bad;
+  std::set<WorkerId> absent;  // Such a copy is bad only if a later list still has its holder.
+
+  [[nodiscard]] bool IsSettled(WorkerId id) const { return good.contains(id) || bad.contains(id); }
+
+  [[nodiscard]] std::vector<WorkerId> Unchecked() const {
+    std::vector<WorkerId> unchecked;
+    for (const WorkerId holder : HoldersOf(placed.segment.blob())) {
+      if (!IsSettled(holder)) unchecked.push_back(holder);
+    }
+    return unchecked;
+  }
+};
+
+// So many segments at once keep each of these holders busy, and make none seem dead.
+size_t WidthFor(const std::set<WorkerId>& holders) {
+  return std::clamp<size_t>(2 * holders.size(), 1, kSegmentsAtOnceMax);
+}
 
 // The next attempt comes with a new pass.
 void RetryIfDenied(const Result<>& reply) {
@@ -58,17 +82,25 @@ class Verifier {
     };
     co_await ForEach(host, DivideUp(shards, step), Width(), check_starts);
     CheckShardCrcs();
+    co_await SettleDoubts();
     co_return counts_;
   }
 
  private:
-  // Enough to keep every holder busy, and too few to make one seem dead.
   [[nodiscard]] size_t Width() const {
     std::set<WorkerId> holders;
     for (const pb::Segment& segment : layout_->epoch().segments()) {
       holders.insert(segment.blob().holders().begin(), segment.blob().holders().end());
     }
-    return std::clamp<size_t>(2 * holders.size(), 1, kSegmentsAtOnceMax);
+    return WidthFor(holders);
+  }
+
+  [[nodiscard]] size_t WidthOfDoubts() const {
+    std::set<WorkerId> holders;
+    for (const Findings& found : in_doubt_) {
+      std::ranges::copy(found.Unchecked(), std::inserter(holders, holders.end()));
+    }
+    return WidthFor(holders);
   }
 
   // Cuts `size` bytes, of which the first `record_bytes` are the segment's decoded records.
@@ -123,7 +155,7 @@ class Verifier {
   template <typename Request>
   Task<pb::CheckedBlob> Ask(const pb::Peer& holder, const Request& request) {
     Patience& patience = job_->reader().patience();
-    const Duration timeout = std::min(kPiecePatience, patience.silence_max() / 2);
+    const Duration timeout = std::min(kPieceTimeout, patience.silence_max() / 2);
     Result<pb::CheckedBlob> reply =
         co_await Try(job_->rpc().Ask<pb::CheckedBlob>(holder, request, timeout));
     if (reply.ok()) patience.NoteBytes();
@@ -134,47 +166,108 @@ class Verifier {
   Task<> CheckSegment(size_t index) {
     if (layout_->epoch().segments(index).digest().records() == 0) co_return;
     EpochReader& reader = job_->reader();
-    PlacedSegment placed = co_await reader.AtPosition(layout_->segments().first_position(index));
-    std::vector<pb::Peer> good;
-    const auto check = [&] { return CheckCopies(placed, pieces_[index], good); };
+    Findings found{.placed = co_await reader.AtPosition(layout_->segments().first_position(index))};
+    PlacedSegment& placed = found.placed;
+    const auto check = [&] { return CheckCopies(found, pieces_[index]); };
     co_await reader.OutlastRecoding(placed, [&] { return reader.Persist(placed, check); });
-    counts_.good += good.size();
-    counts_.bad += placed.segment.blob().holders_size() - good.size();
     progress_(DecodedBytesOf(placed.segment));
+    CountOrDefer(std::move(found));
   }
 
-  Task<> CheckCopies(const PlacedSegment& placed, std::vector<Piece>& checked,
-                     std::vector<pb::Peer>& good) {
+  Task<> CheckCopies(Findings& found, std::vector<Piece>& checked) {
+    const PlacedSegment& placed = found.placed;
     std::vector<pb::Peer> holders = placed.live;
-    std::erase_if(holders,
-                  [&](const pb::Peer& holder) { return mute_.contains(WorkerId(holder.id())); });
+    std::erase_if(holders, [&](const pb::Peer& holder) { return IsMute(holder); });
     if (holders.empty()) holders = placed.live;
-    good.clear();
+    found.good.clear();
     co_await ForEach(job_->reader().host(), holders.size(), holders.size(),
-                     [&](size_t i) { return CheckCopy(holders[i], placed, checked, good); });
-    if (good.empty()) {
+                     [&](size_t i) { return CheckCopy(holders[i], found, checked); });
+    const auto good = std::ranges::find_if(holders, [&](const pb::Peer& holder) {
+      return found.good.contains(WorkerId(holder.id()));
+    });
+    if (good == holders.end()) {
       throw Error(ErrorKind::kUnavailable, "no good copy of records {} to {} can be had just now",
                   placed.first_position, placed.end_position() - 1);
     }
-    if (IsCoded(placed.segment)) co_await CheckDecoded(good.front(), placed, checked);
+    if (IsCoded(placed.segment)) co_await CheckDecoded(*good, placed, checked);
   }
 
-  Task<> CheckCopy(const pb::Peer& holder, const PlacedSegment& placed, std::vector<Piece>& checked,
-                   std::vector<pb::Peer>& good) {
-    const pb::Segment& segment = placed.segment;
+  Task<> CheckCopy(const pb::Peer& holder, Findings& found, std::vector<Piece>& checked) {
+    const pb::Segment& segment = found.placed.segment;
     std::vector<Piece> pieces =
-        Cut(placed, IsCoded(segment) ? 0 : segment.digest().bytes(), segment.blob().size());
+        Cut(found.placed, IsCoded(segment) ? 0 : segment.digest().bytes(), segment.blob().size());
     pb::CheckBlob request;
-    *request.mutable_blob() = placed.segment.blob();
+    *request.mutable_blob() = segment.blob();
     const auto aim = [&](uint64_t offset) { request.set_offset(offset); };
     const Result<> summed = co_await Try(Sum(holder, request, aim, pieces));
     RetryIfDenied(summed);
+    const WorkerId id(holder.id());
+    if (summed.Is(ErrorKind::kNotFound)) found.absent.insert(id);
+    if (summed.Is(ErrorKind::kCorrupt)) found.bad.insert(id);
     if (!summed.ok()) co_return;
     uint32_t blob_crc = 0;
     for (const Piece& piece : pieces) blob_crc = CombineCrc32(blob_crc, piece.crc, piece.size);
-    if (blob_crc != placed.segment.blob().crc()) co_return;
-    good.push_back(holder);
+    if (blob_crc != segment.blob().crc()) {
+      found.bad.insert(id);
+      co_return;
+    }
+    found.good.insert(id);
     checked = std::move(pieces);
+  }
+
+  [[nodiscard]] bool IsMute(const pb::Peer& holder) const {
+    return mute_.contains(WorkerId(holder.id()));
+  }
+
+  void CountOrDefer(Findings found) {
+    if (!found.Unchecked().empty()) return in_doubt_.push_back(std::move(found));
+    Count(found);
+  }
+
+  // A good copy counts only while it is listed, and a bad one even if it has been replaced since.
+  void Count(const Findings& found) {
+    for (const WorkerId holder : HoldersOf(found.placed.segment.blob())) {
+      counts_.good += found.good.count(holder);
+    }
+    counts_.bad += found.bad.size();
+    counts_.unchecked += found.Unchecked().size();
+  }
+
+  // A copy may have moved since its place was learnt, and a mute holder may only have been slow. So
+  // each round fetches the places anew and asks again, until one round learns nothing.
+  Task<> SettleDoubts() {
+    EpochReader& reader = job_->reader();
+    for (learnt_ = true; !in_doubt_.empty() && std::exchange(learnt_, false);) {
+      reader.SetPage({});
+      const Result<PlacedSegment> located = co_await Try(reader.AtPosition(0));
+      if (located.Is(ErrorKind::kUnavailable)) break;
+      located.ThrowIfFailed();
+      mute_.clear();
+      const size_t width = WidthOfDoubts();
+      std::vector<Findings> round = std::exchange(in_doubt_, {});
+      co_await ForEach(reader.host(), round.size(), width,
+                       [&](size_t i) { return CheckAgain(std::move(round[i])); });
+    }
+    for (const Findings& found : in_doubt_) Count(found);
+  }
+
+  Task<> CheckAgain(Findings found) {
+    PlacedSegment now = co_await job_->reader().AtPosition(found.placed.first_position);
+    if (now.segment.blob().name() == found.placed.segment.blob().name()) {
+      found.placed = std::move(now);
+      for (const pb::Peer& holder : found.placed.live) co_await AskAgain(holder, found);
+    }
+    CountOrDefer(std::move(found));
+  }
+
+  Task<> AskAgain(const pb::Peer& holder, Findings& found) {
+    const WorkerId id(holder.id());
+    if (found.IsSettled(id) || IsMute(holder)) co_return;
+    const bool was_absent = found.absent.erase(id) > 0;
+    std::vector<Piece> pieces;
+    (void)co_await Try(CheckCopy(holder, found, pieces));
+    if (was_absent && found.absent.contains(id)) found.bad.insert(id);
+    learnt_ = learnt_ || found.IsSettled(id) || found.absent.contains(id);
   }
 
   // A shard has its count of records if each shard's first record begins at its first byte.
@@ -226,6 +319,8 @@ class Verifier {
   ByteCounter progress_;
   std::vector<std::vector<Piece>> pieces_;  // Of each segment.
   std::set<WorkerId> mute_;                 // Holders that gave no answer.
+  std::vector<Findings> in_doubt_;          // Of segments with unchecked copies.
+  bool learnt_ = false;                     // Whether a holder has answered in this round.
   VerifiedCopies counts_;
 };
 

@@ -10,7 +10,8 @@ namespace eshuf {
 
 struct VerifiedCopies {
   uint64_t good = 0;
-  uint64_t bad = 0;  // Damaged, missing or out of reach.
+  uint64_t bad = 0;        // Damaged or missing.
+  uint64_t unchecked = 0;  // Their holders did not answer.
 };
 
 // Returns if every segment has a good copy, and every shard has the records, the size and the CRC

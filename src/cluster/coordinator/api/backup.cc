@@ -15,7 +15,7 @@
 #include "cluster/coordinator/catalog/grants.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/http/fields.h"
-#include "cluster/coordinator/membership/register.h"
+#include "cluster/coordinator/membership/worker_registry.h"
 #include "cluster/coordinator/restore/backup_timing.h"
 #include "cluster/coordinator/restore/former_workers.h"
 #include "cluster/coordinator/restore/removed_jobs.h"
@@ -23,6 +23,7 @@
 #include "cluster/reader/fresh_answers.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
+#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -30,7 +31,7 @@ namespace {
 constexpr std::string_view kFirstPage = "first";
 constexpr size_t kPageBytes = 4 * kMiB;
 
-constexpr Duration kRevokedLasts = 20s;
+constexpr Duration kRevokedLasts = 4 * kUpkeepPeriod;
 
 // Keeps the janitor from compacting.
 Task<> HoldHistory(MetaStore& meta) {
@@ -39,9 +40,9 @@ Task<> HoldHistory(MetaStore& meta) {
   co_await meta.Commit(std::move(hold));
 }
 
-Task<uint32_t> CountMachines(Host& host, const Roster& roster) {
-  while (roster.Machines() == kEverSoMany) co_await host.Sleep(50ms);
-  co_return roster.Machines();
+Task<uint32_t> CountMachines(Host& host, const Membership& membership) {
+  while (membership.Machines() == kMachinesUnknown) co_await host.Sleep(kFastPoll / 2);
+  co_return membership.Machines();
 }
 
 std::string FromHex(const std::string& digits) {
@@ -54,7 +55,7 @@ std::string FromHex(const std::string& digits) {
 
 Task<> RequireNotLost(CoordinatorContext& coordinator) {
   if (!co_await IsMetadataLost(coordinator)) co_return;
-  throw Error(ErrorKind::kConflict,
+  throw Error(codes::kMetadataLost,
               "the cluster has lost its metadata, so an earlier backup is not replaced, and no new "
               "one is taken; restore a backup first");
 }
@@ -101,8 +102,8 @@ Task<HttpResponse> Backup(CoordinatorContext& coordinator, const ApiCall& call) 
     backup["eshuf_backup"] = 1;
   }
   const uint32_t machines =
-      co_await Within(coordinator.host, kRegisterPatience, "the register of workers",
-                      CountMachines(coordinator.host, coordinator.fleet.roster));
+      co_await Within(coordinator.host, kRegistryTimeout, "the register of workers",
+                      CountMachines(coordinator.host, coordinator.fleet.membership));
   backup["machines"] = machines;
   HttpResponse response;
   co_await coordinator.host.Offload([&] {
@@ -175,7 +176,7 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator,
     const std::set<WorkerId> heard = co_await GatherRevocations(coordinator);
     if (!co_await RemoveRevivedJobs(coordinator, catalog.unfenced, ""))
       co_return JsonResponse({{"entries", count}, {"again", true}});
-    const pb::Register former = co_await ReadFormerWorkers(catalog.meta);
+    const pb::Registry former = co_await ReadFormerWorkers(catalog.meta);
     co_await UpdateDrains(coordinator, former);
     // A worker may have come since the earlier steps, and told of entries that were not yet there.
     co_await catalog.teams.table().Refresh();

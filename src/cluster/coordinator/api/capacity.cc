@@ -17,7 +17,7 @@ namespace {
 constexpr size_t kHostsMeasured = 3;
 
 // A disk that takes longer counts as having no speed at all.
-constexpr Duration kMeasuringPatience = 1s;
+constexpr Duration kMeasuringTimeout = kPingTimeout;
 
 struct Probe {
   pb::Peer worker;
@@ -28,17 +28,17 @@ struct Probe {
 Task<> Measure(Fleet fleet, Probe& probe) {
   const pb::MeasureDisk request;
   Result<pb::DiskSpeed> speed =
-      co_await Try(fleet.rpc.Ask<pb::DiskSpeed>(probe.worker, request, kMeasuringPatience));
+      co_await Try(fleet.rpc.Ask<pb::DiskSpeed>(probe.worker, request, kMeasuringTimeout));
   if (!speed.ok()) co_return;
   probe.bytes_per_second = speed.value().bytes_per_second() / probe.cores;
   if (speed.value().in_memory()) probe.bytes_per_second.reset();
 }
 
 Task<HttpResponse> Get(CoordinatorContext& coordinator, const ApiCall& /*call*/) {
-  Roster& roster = coordinator.fleet.roster;
-  co_await roster.Settled();
+  Membership& membership = coordinator.fleet.membership;
+  co_await membership.Settled();
   std::map<std::string, Probe> by_host;
-  for (const Member* worker : roster.Unstuck()) {
+  for (const Member* worker : membership.Unstuck()) {
     if (by_host.size() == kHostsMeasured) break;
     const uint32_t cores =
         std::max({worker->heartbeat.host_cores(), worker->heartbeat.cores(), 1U});
@@ -55,7 +55,7 @@ Task<HttpResponse> Get(CoordinatorContext& coordinator, const ApiCall& /*call*/)
     if (probe.bytes_per_second && (slowest.is_null() || *probe.bytes_per_second < slowest))
       slowest = *probe.bytes_per_second;
   }
-  const Capacity capacity = MeasureCapacity(roster, coordinator.options.DocumentCopies());
+  const Capacity capacity = MeasureCapacity(membership, coordinator.options.DocumentCopies());
   co_return JsonResponse(
       {{"disk_free_bytes", capacity.disk_free_bytes}, {"disk_bytes_per_core_second", slowest}});
 }

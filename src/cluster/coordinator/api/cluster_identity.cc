@@ -13,8 +13,7 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kReadPeriod = 500ms;
-constexpr Duration kTellPatience = 1s;
+constexpr Duration kReadPeriod = kSlowPoll / 2;
 
 Task<uint64_t> ReadId(MetaStore& meta) {
   const std::optional<MetaEntry> entry = co_await meta.Get(keys::Of(keys::kCluster));
@@ -26,25 +25,26 @@ Task<uint64_t> ReadId(MetaStore& meta) {
 Task<bool> AbsentFoldersMayKnow(CoordinatorContext& coordinator) {
   if (!co_await coordinator.catalog.meta.Get(keys::Of(keys::kLastRestore))) co_return false;
   const MetaGlimpse issuers = co_await coordinator.catalog.meta.Glimpse(keys::Of(keys::kIssuers));
-  const Roster& roster = coordinator.fleet.roster;
-  if (!std::ranges::all_of(roster.folders().Claims(), &pb::FolderClaim::is_new)) {
+  const Membership& membership = coordinator.fleet.membership;
+  if (!std::ranges::all_of(membership.folders().Claims(), &pb::FolderClaim::is_new)) {
     co_return false;
   }
   const auto is_absent = [](const auto& one) { return !one.second->live && !one.second->drains(); };
-  co_return issuers.count == 0 || roster.HasUnheard() ||
-      std::ranges::any_of(roster.ByName(), is_absent);
+  co_return issuers.count == 0 || membership.HasUnheard() ||
+      std::ranges::any_of(membership.ByName(), is_absent);
 }
 
 Task<> Tell(RpcClient& rpc, pb::Peer worker, pb::ClusterId cluster) {
-  std::ignore = co_await Try(rpc.Ask(std::move(worker), cluster, kTellPatience));
+  std::ignore = co_await Try(rpc.Ask(std::move(worker), cluster, kPingTimeout));
 }
 
 }  // namespace
 
 ClusterIdentity::ClusterIdentity(CoordinatorContext& coordinator)
     : coordinator_(&coordinator),
-      folders_(&coordinator.fleet.roster.folders()),
-      folder_(coordinator.host, coordinator.disk, coordinator.options.name,
+      folders_(&coordinator.fleet.membership.folders()),
+      disks_(coordinator.disk),
+      folder_(coordinator.host, disks_, coordinator.options.name,
               MarksOf(coordinator.options.secret, coordinator.options.all_addresses)) {
   folders_->own().marks = MarksOf(coordinator.options.secret, coordinator.options.all_addresses);
   folders_->own().id_of_folder = folder_.claim().cluster();
@@ -89,7 +89,7 @@ void ClusterIdentity::Announce() {
   for (const std::string& address : coordinator_->options.all_addresses) {
     pb::Peer peer;
     peer.set_address(address);
-    coordinator_->fleet.rpc.Tell(std::move(peer), folder_.claim(), kTellPatience);
+    coordinator_->fleet.rpc.Tell(std::move(peer), folder_.claim(), kPingTimeout);
   }
 }
 
@@ -99,7 +99,7 @@ Task<> ClusterIdentity::AfterChange() {
 
 Task<> ClusterIdentity::Settle() {
   const OwnCluster& own = folders_->own();
-  co_await coordinator_->fleet.roster.Settled();
+  co_await coordinator_->fleet.membership.Settled();
   co_await Read();
   if (own.id == 0 && own.metadata == OwnCluster::Metadata::kInUse) {
     const bool waits = co_await AbsentFoldersMayKnow(*coordinator_);
@@ -122,7 +122,7 @@ Task<> ClusterIdentity::TellWorkers() {
   pb::ClusterId cluster;
   cluster.set_id(folders_->own().id);
   TaskGroup calls(coordinator_->host);
-  for (const Member& member : coordinator_->fleet.roster.members() | std::views::values) {
+  for (const Member& member : coordinator_->fleet.membership.members() | std::views::values) {
     if (member.live) calls.Spawn(Tell(coordinator_->fleet.rpc, member.peer(), cluster));
   }
   co_await calls.Join();
@@ -141,8 +141,8 @@ Task<> RequireOneCluster(CoordinatorContext& coordinator, BackupEntries* first) 
     entry = std::ranges::find(*first, keys::kCluster, &MetaTransaction::Put::key);
     of_backup = entry == first->end() ? 0 : StoredId(entry->value);
   }
-  co_await coordinator.fleet.roster.Settled();
-  const FolderCheck& folders = coordinator.fleet.roster.folders();
+  co_await coordinator.fleet.membership.Settled();
+  const FolderCheck& folders = coordinator.fleet.membership.folders();
   const uint64_t id = co_await ReadId(coordinator.catalog.meta);
   OwnCluster own = folders.own();
   own.id = id;

@@ -29,6 +29,7 @@ class ClusterIdentity {
 
   CoordinatorContext* coordinator_;
   FolderCheck* folders_;
+  DiskSet disks_;
   FolderIdentity folder_;
   Semaphore reading_{1};  // So that no answer replaces a later one.
 };

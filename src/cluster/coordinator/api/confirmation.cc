@@ -34,9 +34,9 @@ std::string_view StateOf(const pb::DatasetRecord& dataset) {
 }
 
 // The workers that could not say what they remember.
-json SilentWorkers(const Roster& roster, const std::set<WorkerId>& heard) {
+json SilentWorkers(const Membership& membership, const std::set<WorkerId>& heard) {
   json names = json::array();
-  for (const auto& [name, member] : roster.ByName()) {
+  for (const auto& [name, member] : membership.ByName()) {
     if (!heard.contains(member->id()) && member->duty != Duty::kDrained) names.push_back(name);
   }
   return names;
@@ -50,7 +50,7 @@ Task<json> Review(CoordinatorContext& coordinator, std::string name) {
   json review{{"team", name},
               {"was_removed", catalog.teams.WasRemoved(team.record)},
               {"roots", team->roots()},
-              {"silent_workers", SilentWorkers(coordinator.fleet.roster, heard)}};
+              {"silent_workers", SilentWorkers(coordinator.fleet.membership, heard)}};
   for (const char* list : {"tokens", "shares", "datasets", "jobs"}) review[list] = json::array();
   for (const auto& [hash, token] : co_await catalog.teams.Tokens(name)) {
     review["tokens"].push_back(DescribeToken(hash, token));
@@ -87,6 +87,15 @@ Task<std::optional<json>> TryToOpen(CoordinatorContext& coordinator, const ApiCa
   if (!co_await RemoveRevivedJobs(coordinator, catalog.meta, name)) co_return std::nullopt;
   co_await catalog.teams.PartKeptTokensFromMakers();
   StoredTeam team = co_await catalog.teams.Get(name);
+  const bool was_removed = catalog.teams.WasRemoved(team.record);
+  // Such a team has no data to get back, and its name may have passed to an ordinary team since.
+  if (was_removed && team->role() != pb::TeamRecord::MEMBER) {
+    throw Error(ErrorKind::kConflict,
+                "team {0} was removed after the backup, and its role does not come back: run "
+                "`eshuf team rm {0}`, and add it again if it is needed",
+                name);
+  }
+  NewToken token = MakeToken(coordinator, call, team.record);
   const Event event{
       .by = call.actor(),
       .team = name,
@@ -97,16 +106,12 @@ Task<std::optional<json>> TryToOpen(CoordinatorContext& coordinator, const ApiCa
                           .deletes = {closed->key}};
   opening = catalog.events.Note(event, std::move(opening));
   // A team that was removed had lost all its access, and goes on as a new one.
-  const bool was_removed = catalog.teams.WasRemoved(team.record);
   if (was_removed) team.record.set_id(coordinator.host.Random() | 1);
   const bool keeps_access = keep_access && !was_removed;
   if (!keeps_access && !co_await catalog.teams.EndAccess(team, opening)) co_return std::nullopt;
 
-  pb::TokenRecord record;
-  record.set_team(name);
-  NewToken token = MakeToken(coordinator, call, record);
   token.answer["kept_access"] = keeps_access;
-  token.answer["silent_workers"] = SilentWorkers(coordinator.fleet.roster, heard);
+  token.answer["silent_workers"] = SilentWorkers(coordinator.fleet.membership, heard);
   opening = catalog.events.Note(token.event, std::move(opening));
   opening.puts.push_back(TokenEntry(token.hash, token.record));
   if (!co_await catalog.teams.Put(team, WithAnswer(call, token.answer, std::move(opening)))) {

@@ -7,14 +7,10 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kDocumentPatience = 2s;
-
 // A count also changes with no change to the hash of the workers: a holder may stop answering, and
 // a copy may be made again where it is listed.
-constexpr Duration kCountRemembered = 1s;
+constexpr Duration kCountRemembered = kSlowPoll;
 constexpr size_t kRememberedMax = 4096;
-
-constexpr Duration kCountPatience = 2s;
 
 Task<size_t> FewestCopies(Fleet fleet, const pb::Blob& document, BlobList segments, uint32_t owed) {
   const size_t listed = (co_await ListedRedundancyOf(fleet, segments)).good;
@@ -31,21 +27,21 @@ Task<bool> CopyCheck::HasAllCopies(const pb::JobRecord& job) {
 Task<bool> CopyCheck::Count(const pb::JobRecord& job) {
   const Fleet& fleet = coordinator_->fleet;
   const Key key(JobId(job.id()), job.document().name());
-  const uint64_t workers = HashOfWorkers(fleet.roster);
+  const uint64_t workers = HashOfWorkers(fleet.membership);
   if (std::exchange(workers_, workers) != workers || found_.size() >= kRememberedMax)
     found_.clear();
-  const uint32_t owed = fleet.roster.CopiesOwed(job.copies());
+  const uint32_t owed = fleet.membership.CopiesOwed(job.copies());
   if (const auto known = found_.find(key); known != found_.end()) {
     const auto [copies, when] = known->second;
     if (fleet.host.Now() - when < kCountRemembered) co_return copies >= owed;
   }
-  auto epoch = co_await Try(Within(fleet.host, kDocumentPatience, "the list of segments",
+  auto epoch = co_await Try(Within(fleet.host, kLookupTimeout, "the list of segments",
                                    coordinator_->documents.Epoch(job.document())));
   if (!epoch.ok()) co_return false;
   const BlobList segments(epoch.value());
   // Workers that stall are waited for longer than a client waits for a job's status.
-  const Duration patience = fleet.roster.slack() > kCountPatience ? kCountPatience : kForever;
-  auto counted = co_await Try(Within(fleet.host, patience, "the workers",
+  const Duration timeout = fleet.membership.slack() > kLookupTimeout ? kLookupTimeout : kForever;
+  auto counted = co_await Try(Within(fleet.host, timeout, "the workers",
                                      FewestCopies(fleet, job.document(), segments, owed)));
   if (!counted.ok()) co_return false;
   const size_t copies = counted.value();

@@ -28,7 +28,7 @@ class CopyCheck {
 
   CoordinatorContext* coordinator_;
   FreshAnswers<Key, bool> counts_{coordinator_->host};
-  uint64_t workers_ = 0;  // Their hash, for the next.
+  uint64_t workers_ = 0;  // A hash of the workers, to notice a change.
 
   // The fewest copies of a segment, and when they were counted.
   std::map<Key, std::pair<size_t, Instant>> found_;

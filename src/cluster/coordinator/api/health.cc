@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/coordinator/api/health_codes.h"
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/closed_teams.h"
 #include "cluster/coordinator/catalog/quota.h"
@@ -17,17 +18,17 @@
 #include "cluster/coordinator/probes/who_answers.h"
 #include "cluster/protocol/control.pb.h"
 #include "cluster/protocol/timing.h"
+#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
 
 using nlohmann::json;
 
-constexpr Duration kLookLasts = 2s;
-constexpr Duration kProbePatience = 1500ms;
-constexpr Duration kGreetingPatience = 500ms;
+constexpr Duration kLookLasts = 2 * kSlowPoll;
+constexpr Duration kProbeTimeout = 3 * kPingTimeout / 2;
+constexpr Duration kGreetingTimeout = kPingTimeout / 2;
 constexpr size_t kGreetedAtOnce = 16;
-constexpr Duration kReportPatience = 2s;
 constexpr int64_t kClockSlackSeconds = 60;  // The cluster's clock lags a little.
 constexpr size_t kNamesShownMax = 5;
 
@@ -44,6 +45,18 @@ std::string_view DiskTrouble(const Member& worker) {
   return said.disk_stalls() ? "it hangs, or is very slow" : "";
 }
 
+// The two lists are in the same order.
+void AddProblem(json& health, ProblemCode code, const std::string& text) {
+  health["problems"].push_back(text);
+  health["problem_codes"].push_back(code.name);
+}
+
+ProblemCode CodeOfFailedCheck(const Error& failure) {
+  if (failure.Has(codes::kMetadataLost)) return problems::kMetadataLost;
+  if (failure.Has(codes::kRestoreUnfinished)) return problems::kRestoreUnfinished;
+  return problems::kCheckFailed;
+}
+
 // Each step fills in its part of the answer, and adds what is wrong there.
 class Look {
  public:
@@ -51,7 +64,7 @@ class Look {
       : coordinator_(&coordinator), board_(&board), losses_(&losses), sources_(&sources) {}
 
   Task<json> Take() {
-    co_await coordinator_->fleet.roster.Settled();
+    co_await coordinator_->fleet.membership.Settled();
     TaskGroup steps(coordinator_->host);
     steps.Spawn(Metadata());
     steps.Spawn(Coordinators());
@@ -65,24 +78,29 @@ class Look {
     Folders();
     Racks();
     Machines();
-    ProblemWith("processes whose TLS certificate has expired; renew it and restart them", expired_);
-    ProblemWith("processes whose TLS certificate is not yet valid", early_);
-    ProblemWith("processes whose TLS certificate lacks the name that they advertise", misnamed_);
-    if (versions_.size() > 1) Problem("processes run different versions of eshuf");
-    health_.update(
-        {{"healthy", problems_.empty()}, {"problems", problems_}, {"versions", versions_}});
+    ProblemWith(problems::kCertificateExpired,
+                "processes whose TLS certificate has expired; renew it", expired_);
+    ProblemWith(problems::kCertificateEarly, "processes whose TLS certificate is not yet valid",
+                early_);
+    ProblemWith(problems::kCertificateMisnamed,
+                "processes whose TLS certificate lacks the name that they advertise", misnamed_);
+    if (versions_.size() > 1)
+      Problem(problems::kVersionsDiffer, "processes run different versions of eshuf");
+    health_.update({{"healthy", problems_.empty()}, {"versions", versions_}});
+    for (const auto& [text, code] : problems_) AddProblem(health_, code, text);
     co_return std::move(health_);
   }
 
  private:
   template <typename... Args>
-  void Problem(fmt::format_string<Args...> text, Args&&... args) {
-    problems_.insert(fmt::format(text, std::forward<Args>(args)...));
+  void Problem(ProblemCode code, fmt::format_string<Args...> text, Args&&... args) {
+    problems_.emplace(fmt::format(text, std::forward<Args>(args)...), code);
   }
 
-  void ProblemWith(std::string_view what, std::span<const std::string> names) {
+  void ProblemWith(ProblemCode code, std::string_view what, std::span<const std::string> names) {
     if (names.empty()) return;
-    Problem("{}: {}{}", what, fmt::join(names.first(std::min(names.size(), kNamesShownMax)), ", "),
+    Problem(code, "{}: {}{}", what,
+            fmt::join(names.first(std::min(names.size(), kNamesShownMax)), ", "),
             names.size() > kNamesShownMax ? ", and more" : "");
   }
 
@@ -91,13 +109,16 @@ class Look {
     const bool quorum = 2 * std::ranges::count_if(members, &MetaMember::votes) >
                         std::ranges::count(members, false, &MetaMember::unlisted);
     const bool full = std::ranges::any_of(members, &MetaMember::full);
-    if (!quorum) Problem("etcd has no quorum, so no job can start, commit or be opened");
-    if (full) Problem("etcd is out of space, and refuses writes");
+    if (!quorum)
+      Problem(problems::kEtcdNoQuorum,
+              "etcd has no quorum, so no job can start, commit or be opened");
+    if (full) Problem(problems::kEtcdFull, "etcd is out of space, and refuses writes");
     json listed = json::array();
     for (const MetaMember& member : members) {
       const char* state = member.version.empty() ? "down" : "without a vote";
       if (member.unlisted) state = "not in --coordinators";
-      if (!member.votes) Problem("etcd member {} is {}", member.address, state);
+      if (!member.votes)
+        Problem(problems::kEtcdMemberNotVoting, "etcd member {} is {}", member.address, state);
       listed.push_back({{"address", member.address},
                         {"state", member.votes ? "voting" : state},
                         {"version", member.version},
@@ -108,7 +129,7 @@ class Look {
     for (const auto step : {&Look::Teams, &Look::Losses, &Look::Closed, &Look::Withheld,
                             &Look::Sources, &Look::Healing}) {
       const Result<> done = co_await Try((this->*step)());
-      if (!done.ok()) Problem("{}", done.error().what());
+      if (!done.ok()) Problem(CodeOfFailedCheck(done.error()), "{}", done.error().what());
     }
   }
 
@@ -125,18 +146,21 @@ class Look {
     peer.set_address(address);
     const pb::Probe probe;
     auto reply =
-        co_await Try(coordinator_->fleet.rpc.Ask<pb::ProbeReply>(peer, probe, kProbePatience));
+        co_await Try(coordinator_->fleet.rpc.Ask<pb::ProbeReply>(peer, probe, kProbeTimeout));
     described = {{"address", address}, {"state", "down"}};
     if (!reply.ok()) {
-      Problem("coordinator {} is down: {}", address, reply.error().what());
+      Problem(problems::kCoordinatorDown, "coordinator {} is down: {}", address,
+              reply.error().what());
       if (IsOtherRelease(reply.error())) ++versions_["another"];
       co_return;
     }
     const pb::ProbeReply& probed = reply.value();
     if (!probed.ready())
-      Problem("coordinator {} is starting, or cut off from etcd or the workers", address);
-    if (probed.shelf_is_full()) {
-      Problem("the disk of the coordinator at {} is too full for the lists of datasets' blocks",
+      Problem(problems::kCoordinatorNotReady,
+              "coordinator {} is starting, or cut off from etcd or the workers", address);
+    if (probed.mirror_is_full()) {
+      Problem(problems::kCoordinatorDiskFull,
+              "the disk of the coordinator at {} is too full for the lists of datasets' blocks",
               address);
     }
     described.update({{"state", probed.ready() ? "ready" : "not ready"},
@@ -150,18 +174,18 @@ class Look {
   // A worker of another release hangs up without a word, but its own greeting gives it away.
   Task<> OtherReleases() {
     std::vector<pb::Heartbeat> silent;
-    for (const auto& [name, member] : coordinator_->fleet.roster.ByName()) {
+    for (const auto& [name, member] : coordinator_->fleet.membership.ByName()) {
       if (!member->live && !member->drains()) silent.push_back(member->heartbeat);
     }
     std::vector<std::string> others;
     const auto greet = [&](size_t i) { return Greet(silent[i], others); };
     Host& host = coordinator_->host;
-    (void)co_await Try(Within(host, kGreetingPatience, "silent workers",
+    (void)co_await Try(Within(host, kGreetingTimeout, "silent workers",
                               ForEach(host, silent.size(), kGreetedAtOnce, greet)));
     if (others.empty()) co_return;
     versions_["another"] += others.size();
     std::ranges::sort(others);
-    ProblemWith("workers of another release", others);
+    ProblemWith(problems::kWorkerOtherRelease, "workers of another release", others);
   }
 
   Task<> Greet(const pb::Heartbeat& worker, std::vector<std::string>& others) {
@@ -171,12 +195,12 @@ class Look {
     if (peer.address().empty()) co_return;
     const pb::Probe probe;
     auto reply =
-        co_await Try(coordinator_->fleet.rpc.Ask<pb::ProbeReply>(peer, probe, kGreetingPatience));
+        co_await Try(coordinator_->fleet.rpc.Ask<pb::ProbeReply>(peer, probe, kGreetingTimeout));
     if (!reply.ok() && IsOtherRelease(reply.error())) others.push_back(worker.name());
   }
 
   Task<> Paths() {
-    ProblemWith("workers behind a fault of the network or a firewall",
+    ProblemWith(problems::kWorkerBlocked, "workers behind a fault of the network or a firewall",
                 co_await FindBrokenPaths(coordinator_->fleet, coordinator_->options.machine,
                                          coordinator_->options.all_addresses));
   }
@@ -191,58 +215,69 @@ class Look {
 
   // A worker that was drained and then stopped is not missed.
   void Workers() {
-    const Roster& roster = coordinator_->fleet.roster;
+    const Membership& membership = coordinator_->fleet.membership;
     uint64_t live = 0;
     uint64_t draining = 0;
     std::vector<std::string> silent;
     std::vector<std::string> failing;
-    for (const auto& [name, member] : roster.ByName()) {
+    std::vector<std::string> dropped;
+    for (const auto& [name, member] : membership.ByName()) {
       const bool drains = member->drains();
       if (!member->live && !drains) silent.push_back(name + std::string(WhySilent(*member)));
       if (!member->live) continue;
       ++(drains ? draining : live);
       const std::string_view failure = DiskTrouble(*member);
       if (!failure.empty() && !drains) failing.push_back(fmt::format("{} ({})", name, failure));
+      for (const pb::DiskReport& disk : member->heartbeat.disks()) {
+        if (disk.failure().empty() || drains) continue;
+        dropped.push_back(fmt::format("{} of {} ({})", disk.folder(), name, disk.failure()));
+      }
       NoteCertificate(name, member->heartbeat);
       ++versions_[member->heartbeat.version()];
     }
     health_["workers"] = {{"live", live}, {"draining", draining}, {"silent", silent.size()}};
-    if (live == 0) Problem("no worker takes data");
-    ProblemWith("silent workers", silent);
-    ProblemWith("workers with a failing or read-only disk", failing);
-    std::vector<std::string> twins;
+    if (live == 0) Problem(problems::kNoWorkers, "no worker takes data");
+    ProblemWith(problems::kWorkerSilent, "silent workers", silent);
+    ProblemWith(problems::kDiskFailing, "workers with a failing or read-only disk", failing);
+    ProblemWith(problems::kDiskDropped, "failed disks, which their workers do without", dropped);
+    std::vector<std::string> duplicates;
     std::vector<std::string> namesakes;
-    for (const auto& [incarnation, twin] : roster.twins()) {
-      (twin.only_by_name ? namesakes : twins).push_back(twin.description);
+    for (const auto& [incarnation, duplicate] : membership.duplicates()) {
+      (duplicate.only_by_name ? namesakes : duplicates).push_back(duplicate.description);
     }
-    ProblemWith("refused workers; stop them, or give each node its own --advertise or --port",
+    ProblemWith(problems::kWorkerNameTaken,
+                "refused workers; stop them, or give each node its own --advertise or --port",
                 namesakes);
-    ProblemWith("refused workers, whose folders are copies and must be emptied", twins);
+    ProblemWith(problems::kFolderCopied,
+                "refused workers, whose folders are copies and must be emptied", duplicates);
   }
 
   void Folders() {
-    const FolderCheck& folders = coordinator_->fleet.roster.folders();
+    const FolderCheck& folders = coordinator_->fleet.membership.folders();
     const uint64_t id = folders.own().id;
     health_["cluster"] = id == 0 ? json() : json(IdText(id));
     if (const auto refused = folders.Refused(); !refused.empty()) {
-      Problem("refused folders, which belong to another cluster: {}", DescribeClaims(refused));
+      Problem(problems::kFolderForeign, "refused folders, which belong to another cluster: {}",
+              DescribeClaims(refused));
     }
     if (id == 0 && folders.own().metadata != OwnCluster::Metadata::kUnread && folders.AnyClaim()) {
-      Problem("the metadata names no cluster, but folders belong to {}. Stop any that were lent",
+      Problem(problems::kClusterIdMissing,
+              "the metadata names no cluster, but folders belong to {}. Stop any that were lent",
               DescribeClaims(folders.Claims()));
     }
   }
 
   // Whoever gave one host several machine names expects more copies than it can keep.
   void Machines() {
-    const Roster& roster = coordinator_->fleet.roster;
-    if (roster.MachinesInAll() >= coordinator_->options.DocumentCopies()) return;
+    const Membership& membership = coordinator_->fleet.membership;
+    if (membership.MachinesInAll() >= coordinator_->options.DocumentCopies()) return;
     std::set<std::string> joined;
-    for (const auto& [name, member] : roster.ByName()) {
+    for (const auto& [name, member] : membership.ByName()) {
       if (member->site.machine == member->machine() || member->drains()) continue;
       joined.insert(fmt::format("{} with {}", member->site.machine, member->machine()));
     }
     ProblemWith(
+        problems::kMachinesShareHost,
         "machine names that share a host, which leaves too few machines for all copies; add hosts, "
         "or give each host one --machine",
         std::vector(joined.begin(), joined.end()));
@@ -251,7 +286,7 @@ class Look {
   // It is a problem only if another rack could have one of them.
   void Racks() {
     const bool has_free_rack =
-        std::ranges::any_of(coordinator_->fleet.roster.Usable(), [&](const Member* one) {
+        std::ranges::any_of(coordinator_->fleet.membership.Usable(), [&](const Member* one) {
           return !one->heartbeat.rack().empty() && !hosts_by_rack_.contains(one->rack());
         });
     json& shared = health_["metadata"]["shared_racks"] = json::object();
@@ -259,7 +294,8 @@ class Look {
       if (hosts.size() < 2) continue;
       shared[rack] = hosts;
       if (has_free_rack)
-        Problem("metadata hosts share the rack {}, though other racks have none: {}", rack,
+        Problem(problems::kMetadataSharesRack,
+                "metadata hosts share the rack {}, though other racks have none: {}", rack,
                 fmt::join(hosts, ", "));
     }
   }
@@ -282,10 +318,10 @@ class Look {
     const Result<> found = co_await Try(coordinator_->gatekeeper.RequireMetadata());
     has_metadata_ = found.ok();
     if (const size_t orphans = co_await losses_->CountOrphans(*coordinator_); orphans > 0) {
-      Problem(
-          "datasets or epochs on the workers that the metadata does not know: {}. Restore the "
-          "newest backup, which may bring them back. `eshuf orphans` lists them",
-          orphans);
+      Problem(problems::kOrphans,
+              "datasets or epochs on the workers that the metadata does not know: {}. Restore the "
+              "newest backup, which may bring them back. `eshuf orphans` lists them",
+              orphans);
     } else {
       found.ThrowIfFailed();
     }
@@ -295,6 +331,7 @@ class Look {
     const std::set<std::string> closed = co_await ListClosedTeams(coordinator_->catalog.meta);
     if (closed.empty()) co_return;
     Problem(
+        problems::kTeamClosed,
         "teams that are closed, since the metadata has gone back in time: {}. `eshuf team list` "
         "shows them; give each to `eshuf team confirm`",
         closed.size());
@@ -308,6 +345,7 @@ class Look {
     };
     if (const auto count = std::ranges::count_if(datasets, is_withheld); count > 0) {
       Problem(
+          problems::kDatasetWithheld,
           "datasets that were removed and have come back with older metadata: {}. `eshuf dataset "
           "list` shows them as withheld; give each to `dataset rm` or `dataset keep`",
           count);
@@ -316,7 +354,8 @@ class Look {
 
   Task<> Sources() {
     if (const size_t gone = co_await sources_->Look(*coordinator_); gone > 0) {
-      Problem("caches that cannot be read from their source again: {}", gone);
+      Problem(problems::kCachesUnreadable, "caches that cannot be read from their source again: {}",
+              gone);
     }
   }
 
@@ -324,10 +363,10 @@ class Look {
   // Beside a large job it yields, and may need far longer than a caller should wait.
   Task<HealingStatus> AwaitReport() {
     Host& host = coordinator_->host;
-    for (const Instant deadline = host.Now() + kReportPatience;;
+    for (const Instant deadline = host.Now() + kLookupTimeout;;
          co_await host.Sleep(kPauseBeforeRetry)) {
       HealingStatus status =
-          co_await ReadReport(coordinator_->catalog.meta, coordinator_->fleet.roster,
+          co_await ReadReport(coordinator_->catalog.meta, coordinator_->fleet.membership,
                               coordinator_->options.DocumentCopies());
       if (status.current || board_->HasLargeJobRunning() || host.Now() >= deadline)
         co_return status;
@@ -340,7 +379,8 @@ class Look {
     const HealingReport& report = status.report;
     const Shortfall& left = report.left;
     if (!status.current)
-      Problem("copies have not been checked since the workers or the healer changed");
+      Problem(problems::kCopiesUnchecked,
+              "copies have not been checked since the workers or the healer changed");
     // An old report can still tell of damage, but not that there is none.
     if (status.current || left.copies_missing != 0 || left.blobs_lost != 0) {
       health_["healing"] = {{"copies_missing", left.copies_missing},
@@ -353,18 +393,22 @@ class Look {
                             {"to_check", report.to_check}};
     }
     if (left.copies_away != 0)
-      Problem("copies on workers that do not answer: {}", left.copies_away);
-    if (left.blobs_lost != 0) Problem("blobs with no copy left: {}", left.blobs_lost);
+      Problem(problems::kCopiesAway, "copies on workers that do not answer: {}", left.copies_away);
+    if (left.blobs_lost != 0)
+      Problem(problems::kBlobsLost, "blobs with no copy left: {}", left.blobs_lost);
     if (report.dataset_copies_missing != 0) {
-      Problem("copies that datasets lack: {}", report.dataset_copies_missing);
+      Problem(problems::kCopiesMissing, "copies that datasets lack: {}",
+              report.dataset_copies_missing);
     }
     if (left.blobs_sharing_racks != 0) {
       Problem(
+          problems::kCopiesShareRack,
           "blobs whose copies have yet to be spread over the racks, which takes room in each: {}",
           left.blobs_sharing_racks);
     }
     if (const size_t troubled = report.troubled.size(); troubled != 0) {
-      Problem("datasets or epochs that cannot be healed just now: {}", troubled);
+      Problem(problems::kHealingBlocked, "datasets or epochs that cannot be healed just now: {}",
+              troubled);
     }
   }
 
@@ -377,9 +421,10 @@ class Look {
   std::vector<std::string> early_;
   std::vector<std::string> misnamed_;
   std::map<std::string, std::set<std::string>> hosts_by_rack_;  // The coordinators' addresses.
-  json health_{{"teams", json::array()}};
-  std::set<std::string> problems_;
-  std::map<std::string, uint64_t> versions_;  // How many processes run each.
+  json health_{
+      {"teams", json::array()}, {"problems", json::array()}, {"problem_codes", json::array()}};
+  std::map<std::string, ProblemCode> problems_;  // By their text.
+  std::map<std::string, uint64_t> versions_;     // How many processes run each.
 };
 
 // A removed dataset may outlast its team, and a later team of that name has no job of it.
@@ -422,7 +467,7 @@ Task<json> HealthCheck::For(const Principal& caller) {
   Host& host = coordinator_->host;
   const Instant asked = host.Now();
   const Semaphore::Permit turn = co_await looking_.Acquire();
-  const uint64_t workers = HashOfWorkers(coordinator_->fleet.roster);
+  const uint64_t workers = HashOfWorkers(coordinator_->fleet.membership);
   const bool is_fresh = caller.admin ? began_ > asked : host.Now() - looked_ <= kLookLasts;
   if (health_.is_null() || !is_fresh || workers != workers_) {
     const Instant began = host.Now();
@@ -441,7 +486,8 @@ Task<json> HealthCheck::For(const Principal& caller) {
     if (!caller.admin && gone.record.state() == pb::DatasetRecord::REMOVED) {
       if (!co_await ItsTeamUses(coordinator_->catalog, gone.record)) continue;
     }
-    health["problems"].push_back(
+    AddProblem(
+        health, gone.is_proved ? problems::kSourceGone : problems::kSourceUnreadable,
         fmt::format("dataset {}/{} rests on a source that {}: {}", gone.team, gone.dataset,
                     gone.is_proved ? "is gone" : "the workers cannot read just now", gone.cause));
   }

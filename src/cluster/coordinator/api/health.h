@@ -32,7 +32,7 @@ class HealthCheck {
   nlohmann::json health_;
   Instant began_;
   Instant looked_;
-  uint64_t workers_ = 0;  // Their hash when that look began.
+  uint64_t workers_ = 0;  // A hash of the workers when that look began.
 };
 
 void AddHealthMetrics(const nlohmann::json& health, Metrics& metrics);

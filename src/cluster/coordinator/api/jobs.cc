@@ -24,6 +24,7 @@
 #include "cluster/coordinator/restore/revocations.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/reader/fresh_answers.h"
+#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -33,12 +34,10 @@ using Record = pb::JobRecord;
 constexpr uint64_t kWaitSecondsMax = 60;
 constexpr uint64_t kListedDefault = 1000;
 constexpr size_t kSubmissionsRememberedMax = 4096;
-constexpr Duration kQuotaTurnPatience = 30s;
+constexpr Duration kQuotaTurnTimeout = 6 * kCallTimeout;
 
 // How often a waiting request reads the record itself, in case the job's coordinator is stuck.
-constexpr Duration kRereadPeriod = 1s;
-
-constexpr Duration kCopyCheckPeriod = 100ms;
+constexpr Duration kRereadPeriod = kSlowPoll;
 
 // Before this much is done, an estimate of the time left would be noise.
 constexpr double kFractionForEstimate = 0.02;
@@ -67,6 +66,10 @@ nlohmann::json Describe(const Record& job) {
   }
   if (!IsActive(job))
     json.update({{"ended", job.ended()}, {"seconds", Rounded(job.run_seconds())}});
+  if (job.started() != 0 && job.state() != Record::QUEUED) {
+    json["seconds_queued"] = std::max<int64_t>(job.started() - job.submitted(), 0);
+  }
+  if (job.priority() != 0) json["priority"] = job.priority();
   for (const Record::Phase& phase : job.phases()) {
     json["phases"].push_back({{"phase", phase.name()}, {"seconds", Rounded(phase.seconds())}});
   }
@@ -245,6 +248,11 @@ class JobApi {
   Task<std::optional<StoredJob>> FindOrCreate(const Principal& caller, const nlohmann::json& body) {
     JobRequest request = co_await ReadJobRequest(*coordinator_, shared_files_, caller, body);
     if (std::optional<StoredJob> same = co_await jobs_->FindSame(request.job)) {
+      if (!caller.read_only && (*same)->state() == Record::QUEUED &&
+          (*same)->priority() < request.job.priority()) {
+        same = co_await Raise(caller, *std::move(same), request.job.priority());
+        if (!same) co_return std::nullopt;
+      }
       co_return co_await AddSubmitter(caller, *std::move(same));
     }
     if (caller.read_only)
@@ -252,7 +260,15 @@ class JobApi {
     co_return co_await Create(caller, std::move(request));
   }
 
-  // No value if the job has changed meanwhile.
+  // No value if the job has changed meanwhile, here and in the next.
+  Task<std::optional<StoredJob>> Raise(const Principal& caller, StoredJob job, int32_t priority) {
+    job.record.set_priority(priority);
+    job.record.set_turn(std::min(job->turn(), dispatcher_->NewTurn(job.record)));
+    std::optional<StoredJob> raised = co_await jobs_->Update(std::move(job), caller.fence);
+    if (raised) board_->Note(raised->record);
+    co_return raised;
+  }
+
   Task<std::optional<StoredJob>> AddSubmitter(const Principal& caller, StoredJob job) {
     const std::string token = TokenIdOf(caller);
     if (!IsActive(job.record) || caller.read_only || token == job->submitter() ||
@@ -276,7 +292,7 @@ class JobApi {
       request.set_expire_after_seconds(job->expire_after_seconds());
       if (std::optional<StoredJob> same = co_await jobs_->FindSame(request)) co_return *same;
     }
-    throw Error(ErrorKind::kDenied,
+    throw Error(codes::kReadOnly,
                 "this token is read-only, and the team has submitted no such job");
   }
 
@@ -286,6 +302,7 @@ class JobApi {
     job.set_copies(copies);
     job.set_fits_shard_names(true);
     job.set_team_id(caller.team.id());
+    job.set_team_weight(caller.team.weight());
     job.set_submitter(TokenIdOf(caller));
     job.set_submitted(coordinator_->host.UnixSeconds());
     job.set_holds_slot(caller.team.jobs_max() == 0);
@@ -297,7 +314,7 @@ class JobApi {
     Semaphore::Permit turn;
     if (HasQuota(limits)) {
       Semaphore& turns = quota_turns_.try_emplace(caller.team.name(), 1).first->second;
-      turn = co_await Within(coordinator_->host, kQuotaTurnPatience,
+      turn = co_await Within(coordinator_->host, kQuotaTurnTimeout,
                              "the team's earlier submissions", turns.Acquire());
     }
     MetaTransaction quota = co_await CheckQuotaForJob(coordinator_->catalog.meta, limits, more,
@@ -354,7 +371,8 @@ class JobApi {
       }
       job = co_await Find(caller, IdText(job->id()));
       // Nobody has the job just now, and Watch returns at once.
-      if (job.revision == watched && host.Now() - asked < 50ms) co_await host.Sleep(50ms);
+      if (job.revision == watched && host.Now() - asked < kFastPoll / 2)
+        co_await host.Sleep(kFastPoll / 2);
     }
     pb::JobProgress progress;
     if (job->state() == Record::RUNNING) {
@@ -378,8 +396,8 @@ class JobApi {
   Task<bool> AwaitCopies(const Principal& caller, StoredJob job, Instant deadline) {
     if (job->state() != Record::COMMITTED) co_return false;
     while (!co_await copies_.HasAllCopies(job.record)) {
-      if (coordinator_->host.Now() + kCopyCheckPeriod > deadline) co_return false;
-      co_await coordinator_->host.Sleep(kCopyCheckPeriod);
+      if (coordinator_->host.Now() + kFastPoll > deadline) co_return false;
+      co_await coordinator_->host.Sleep(kFastPoll);
       job = co_await Find(caller, IdText(job->id()));
     }
     co_return true;
@@ -387,6 +405,10 @@ class JobApi {
 
   [[nodiscard]] nlohmann::json Status(const Record& job, const pb::JobProgress& progress) const {
     nlohmann::json json = Describe(job);
+    if (job.state() == Record::QUEUED) {
+      json["seconds_queued"] =
+          std::max<int64_t>(coordinator_->host.UnixSeconds() - job.submitted(), 0);
+    }
     if (IsActive(job) && board_->closed_teams().contains(job.team())) {
       json["waiting_for"] = fmt::format("`eshuf team confirm {}`", job.team());
       return json;

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "cluster/coordinator/heal/loss_watch.h"
+#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 
@@ -17,8 +18,8 @@ Task<bool> IsInUse(MetaStore& meta) {
 Task<bool> IsMetadataLost(CoordinatorContext& coordinator) {
   MetaStore& meta = coordinator.catalog.meta;
   if (co_await IsInUse(meta)) co_return false;
-  co_await coordinator.fleet.roster.Settled();
-  const FolderCheck& folders = coordinator.fleet.roster.folders();
+  co_await coordinator.fleet.membership.Settled();
+  const FolderCheck& folders = coordinator.fleet.membership.folders();
   const bool is_claimed = folders.own().id_of_folder != 0 || folders.AnyClaim();
   LossWatch watch;  // For the folders of 0.5.0 and earlier, which name no cluster.
   if (!is_claimed && co_await watch.CountForgotten(coordinator) == 0) co_return false;
@@ -27,7 +28,7 @@ Task<bool> IsMetadataLost(CoordinatorContext& coordinator) {
 
 Task<> RequireMetadata(CoordinatorContext& coordinator) {
   if (!co_await IsMetadataLost(coordinator)) co_return;
-  throw Error(ErrorKind::kUnavailable,
+  throw Error(codes::kMetadataLost.As(ErrorKind::kUnavailable),
               "the cluster has lost its metadata; run `eshuf restore FILE`, or `eshuf restore "
               "--afresh` to go on without its teams, datasets and epochs");
 }
@@ -35,7 +36,8 @@ Task<> RequireMetadata(CoordinatorContext& coordinator) {
 Task<> BeginAfresh(CoordinatorContext& coordinator, Actor by) {
   Catalog& catalog = coordinator.catalog;
   if (co_await catalog.meta.Get(keys::Of(keys::kRestoring))) {
-    throw Error(ErrorKind::kConflict, "a restore is unfinished; repeat that, or empty etcd again");
+    throw Error(codes::kRestoreUnfinished,
+                "a restore is unfinished; repeat that, or empty etcd again");
   }
   if (co_await IsInUse(catalog.meta)) co_return;
   const std::string key = keys::Of(keys::kLastRestore);

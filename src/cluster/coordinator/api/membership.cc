@@ -1,4 +1,4 @@
-// Workers that come and go: keeps the register, and forgets workers that are gone.
+// Workers that come and go: keeps the registry, and forgets workers that are gone.
 #include <algorithm>
 #include <map>
 #include <ranges>
@@ -12,34 +12,32 @@
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/heal/report.h"
 #include "cluster/coordinator/membership/forgetting.h"
-#include "cluster/coordinator/membership/register.h"
+#include "cluster/coordinator/membership/worker_registry.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
 namespace {
 
-constexpr Duration kForgettingPeriod = 5s;
-
-class Membership {
+class MembershipService {
  public:
-  explicit Membership(CoordinatorContext& coordinator)
+  explicit MembershipService(CoordinatorContext& coordinator)
       : coordinator_(&coordinator),
-        roster_(&coordinator.fleet.roster),
+        membership_(&coordinator.fleet.membership),
         meta_(&coordinator.catalog.meta),
-        register_(coordinator.host, coordinator.catalog.unfenced, *roster_,
-                  [this] { return RegisterOfOldRelease(*meta_); }) {}
+        registry_(coordinator.host, coordinator.catalog.unfenced, *membership_,
+                  [this] { return RegistryOfOldRelease(*meta_); }) {}
 
   Task<> Run() {
     TaskGroup tasks(coordinator_->host);
-    tasks.Spawn(register_.Run());
+    tasks.Spawn(registry_.Run());
     tasks.Spawn(KeepBindingOldDrains(*coordinator_));
-    tasks.Spawn(Repeat(kForgettingPeriod, &Membership::Forget));
-    tasks.Spawn(Repeat(kForgettingPeriod, &Membership::DropEndedMaintenance));
+    tasks.Spawn(Repeat(kUpkeepPeriod, &MembershipService::Forget));
+    tasks.Spawn(Repeat(kUpkeepPeriod, &MembershipService::DropEndedMaintenance));
     co_await tasks.Join();
   }
 
  private:
-  Task<> Repeat(Duration period, Task<> (Membership::*step)()) {
+  Task<> Repeat(Duration period, Task<> (MembershipService::*step)()) {
     while (true) {
       co_await coordinator_->host.Sleep(period);
       (void)co_await Try((this->*step)());
@@ -48,17 +46,17 @@ class Membership {
 
   [[nodiscard]] std::map<WorkerId, std::string> Forgettable() const {
     std::set<std::string_view> writing;
-    for (const Member* const worker : roster_->Usable()) {
+    for (const Member* const worker : membership_->Usable()) {
       if (!worker->disk_fails()) writing.insert(worker->machine());
     }
     const CoordinatorOptions& options = coordinator_->options;
     std::map<WorkerId, std::string> workers;
-    for (const auto& [name, worker] : roster_->ByName()) {
+    for (const auto& [name, worker] : membership_->ByName()) {
       const Absentee absentee{.worker = static_cast<const Condition&>(*worker),
                               .silence = worker->silent_ticks * kReviewInterval,
                               .gave_notice = worker->gave_notice,
                               .machine_writes = writing.contains(worker->machine()),
-                              .machines_writable = roster_->MachinesWritable()};
+                              .machines_writable = membership_->MachinesWritable()};
       if (MayForget(absentee, options.forget_after, options.DocumentCopies())) {
         workers[worker->id()] = name;
       }
@@ -69,39 +67,39 @@ class Membership {
   Task<> Forget() {
     if (Forgettable().empty()) co_return;
     const HealingStatus status =
-        co_await ReadReport(*meta_, *roster_, coordinator_->options.DocumentCopies());
+        co_await ReadReport(*meta_, *membership_, coordinator_->options.DocumentCopies());
     std::map<WorkerId, std::string> workers = Forgettable();
     std::erase_if(workers,
                   [&](const auto& one) { return !status.report.dispensable.contains(one.first); });
     if (workers.empty()) co_return;
     const auto keys = std::views::keys(workers);
     const std::vector<WorkerId> ids(keys.begin(), keys.end());
-    co_await register_.Forget(ids);
+    co_await registry_.Forget(ids);
     for (const auto& [id, name] : workers) {
       coordinator_->host.Log("worker_forgotten", "{} no longer counts", name);
     }
   }
 
   Task<> DropEndedMaintenance() {
-    if (roster_->maintenance().empty()) co_return;
+    if (membership_->maintenance().empty()) co_return;
     for (const MetaEntry& one : (co_await meta_->List(keys::Of(keys::kMaintenance), 0)).entries) {
-      if (std::cmp_greater(StoredId(one.value), roster_->clock().UnixSeconds())) continue;
+      if (std::cmp_greater(StoredId(one.value), membership_->clock().UnixSeconds())) continue;
       MetaTransaction drop{.conditions = {{one.key, one.revision}}, .deletes = {one.key}};
       co_await meta_->Commit(std::move(drop));
     }
   }
 
   CoordinatorContext* coordinator_;
-  Roster* roster_;
+  Membership* membership_;
   MetaStore* meta_;
-  Register register_;
+  WorkerRegistry registry_;
 };
 
 }  // namespace
 
 Task<> ServeMembership(CoordinatorContext& coordinator) {
-  Membership membership(coordinator);
-  co_await membership.Run();
+  MembershipService service(coordinator);
+  co_await service.Run();
 }
 
 }  // namespace eshuf

@@ -3,11 +3,10 @@
 #include "cluster/coordinator/api/health.h"
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/jobs/dispatcher.h"
+#include "cluster/coordinator/membership/absentees.h"
 
 namespace eshuf {
 namespace {
-
-constexpr Duration kSamplePeriod = 100ms;
 
 constexpr Metric kJobs{"eshuf_jobs", "phase", "Unfinished jobs of this coordinator."};
 constexpr Metric kJobBytes{"eshuf_job_bytes", "phase", "Record bytes of those jobs."};
@@ -16,6 +15,7 @@ constexpr Metric kJobSeconds{"eshuf_job_seconds_total", "phase",
 constexpr Metric kLive{"eshuf_worker_live", "worker", "1 while its heartbeats arrive."};
 constexpr Metric kDiskFree{"eshuf_worker_disk_free_bytes", "worker", "Free space on its disk."};
 constexpr Metric kDiskSize{"eshuf_worker_disk_size_bytes", "worker", "The size of its disk."};
+constexpr Metric kFailedDisks{"eshuf_worker_failed_disks", "worker", "Disks that it does without."};
 constexpr Metric kPeakRss{"eshuf_worker_peak_rss_bytes", "worker", "Its peak resident memory."};
 constexpr Metric kPace{"eshuf_worker_task_seconds_per_byte", "worker", "Of its recent tasks."};
 constexpr Metric kLateness{"eshuf_worker_lateness", "worker",
@@ -29,8 +29,8 @@ constexpr Metric kConnections{"eshuf_connections_total", "kind",
                               "Connections that workers opened: useful or extra."};
 
 // Over every worker ever heard of, so that the sums fall only when one restarts.
-void AddTallies(const Roster& roster, Metrics& metrics) {
-  for (const auto& [id, member] : roster.members()) {
+void AddTallies(const Membership& membership, Metrics& metrics) {
+  for (const auto& [id, member] : membership.members()) {
     const auto add = [&](const Metric& metric, const pb::Tally& tally) {
       metrics.Add(metric, "", "useful", static_cast<double>(tally.useful()));
       metrics.Add(metric, "", "extra", static_cast<double>(tally.extra()));
@@ -41,17 +41,18 @@ void AddTallies(const Roster& roster, Metrics& metrics) {
   }
 }
 
-void AddWorkers(const Roster& roster, Metrics& metrics) {
-  for (const auto& [name, member] : roster.ByName()) {
+void AddWorkers(const Membership& membership, Metrics& metrics) {
+  for (const auto& [name, member] : membership.ByName()) {
     const auto add = [&](const Metric& metric, auto value) {
       metrics.Add(metric, "", name, static_cast<double>(value));
     };
     add(kLive, member->live);
     add(kDiskFree, member->heartbeat.disk_free_bytes());
     add(kDiskSize, member->heartbeat.disk_total_bytes());
+    add(kFailedDisks, DroppedDisks(*member));
     add(kPeakRss, member->heartbeat.peak_rss_bytes());
     add(kPace, member->heartbeat.task_seconds_per_byte());
-    add(kLateness, roster.ScoreOf(member->id()));
+    add(kLateness, membership.ScoreOf(member->id()));
     add(kSent, member->heartbeat.bytes_sent());
     add(kCpu, member->heartbeat.cpu_seconds());
     add(kDamaged, member->heartbeat.blobs_damaged());
@@ -64,7 +65,8 @@ Task<HttpResponse> Scrape(CoordinatorContext& coordinator, const Dispatcher& dis
   Metrics metrics = coordinator.counters;
   AddHealthMetrics(health, metrics);
   // An autoscaler takes a sum of no series for an error.
-  for (const char* phase : {"queued", "planning", "partitioning", "exchanging", "committing"}) {
+  for (const char* phase :
+       {"queued", "planning", "waiting", "partitioning", "exchanging", "committing"}) {
     metrics.Add(kJobs, call.caller.team.name(), phase, 0);
     metrics.Add(kJobBytes, call.caller.team.name(), phase, 0);
   }
@@ -73,8 +75,8 @@ Task<HttpResponse> Scrape(CoordinatorContext& coordinator, const Dispatcher& dis
     metrics.Add(kJobBytes, job->team(), phase, static_cast<double>(job->bytes()));
   }
   if (call.caller.admin) {
-    AddWorkers(coordinator.fleet.roster, metrics);
-    AddTallies(coordinator.fleet.roster, metrics);
+    AddWorkers(coordinator.fleet.membership, metrics);
+    AddTallies(coordinator.fleet.membership, metrics);
   }
   co_return HttpResponse{.headers = {{"content-type", "text/plain; version=0.0.4; charset=utf-8"}},
                          .body = metrics.Text(call.caller.admin ? "" : call.caller.team.name())};
@@ -95,7 +97,7 @@ Task<> ServeMetrics(CoordinatorContext& coordinator, const Board& board,
   });
   for (;;) {
     const Instant before = coordinator.host.Now();
-    co_await coordinator.host.Sleep(kSamplePeriod);
+    co_await coordinator.host.Sleep(kFastPoll);
     const double seconds = Seconds(coordinator.host.Now() - before);
     for (const auto& [job, phase] : dispatcher.Phases()) {
       coordinator.counters.NoteTeam(job->team(), job->team_id());

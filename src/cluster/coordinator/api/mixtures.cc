@@ -14,7 +14,7 @@ namespace eshuf {
 namespace {
 
 // A part lasts at least this long without a job.
-constexpr Duration kSweepPeriod = 5min;
+constexpr Duration kSweepPeriod = 60 * kUpkeepPeriod;
 
 Task<HttpResponse> GetRecipe(CoordinatorContext& coordinator, const ApiCall& call) {
   const StoredJob job = co_await coordinator.catalog.jobs.Find(call.caller, call.arguments[0]);

@@ -15,7 +15,7 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kRetryPause = 500ms;
+constexpr Duration kRetryPause = kSlowPoll / 2;
 
 bool IsOld(const pb::TeamRecord& team, const std::string& root) {
   return !team.roots_resolved() && root.starts_with('/') && GrantId(team, root) == 0;

@@ -12,7 +12,7 @@ namespace eshuf {
 namespace {
 
 constexpr const char* kCountKey = "fleet/machines-1";
-constexpr Duration kBindingPeriod = 500ms;
+constexpr Duration kBindingPeriod = kSlowPoll / 2;
 
 // They are on different machines.
 Task<std::vector<uint64_t>> HoldersOfOneDataset(MetaStore& meta, uint64_t machines) {
@@ -40,14 +40,14 @@ Task<> Bind(MetaStore& meta, const Member& worker) {
 
 }  // namespace
 
-Task<pb::Register> RegisterOfOldRelease(MetaStore& meta) {
-  pb::Register listed;
+Task<pb::Registry> RegistryOfOldRelease(MetaStore& meta) {
+  pb::Registry listed;
   const std::optional<MetaEntry> count = co_await meta.Get(kCountKey);
   const uint64_t machines = count ? ParseWholeNumber(count->value).value_or(0) : 0;
   if (machines == 0) co_return listed;
   const std::vector<uint64_t> holders = co_await HoldersOfOneDataset(meta, machines);
   for (uint64_t number = 1; number <= machines; ++number) {
-    pb::Register::Worker& entry = *listed.add_workers();
+    pb::Registry::Worker& entry = *listed.add_workers();
     entry.set_stands_in(number > holders.size());
     entry.set_id(entry.stands_in() ? 2 * number : holders[number - 1]);  // True ids are odd.
     entry.set_name(fmt::format("unheard-{}", number));
@@ -57,11 +57,11 @@ Task<pb::Register> RegisterOfOldRelease(MetaStore& meta) {
 }
 
 Task<> KeepBindingOldDrains(CoordinatorContext& coordinator) {
-  const Roster& roster = coordinator.fleet.roster;
+  const Membership& membership = coordinator.fleet.membership;
   for (;; co_await coordinator.host.Sleep(kBindingPeriod)) {
-    if (roster.drains_by_name().empty()) continue;
-    for (const auto& [id, worker] : roster.members()) {
-      if (worker.replaced || !roster.drains_by_name().contains(worker.FirstName())) continue;
+    if (membership.drains_by_name().empty()) continue;
+    for (const auto& [id, worker] : membership.members()) {
+      if (worker.replaced || !membership.drains_by_name().contains(worker.FirstName())) continue;
       (void)co_await Try(Bind(coordinator.catalog.meta, worker));
     }
   }

@@ -12,7 +12,7 @@ namespace eshuf {
 // drained machines, so those take such a place too, and none is left over that does not exist. But
 // the places of a dataset's holders are kept for those very workers, so that a drained machine
 // cannot hide the absence of one that owes copies.
-Task<pb::Register> RegisterOfOldRelease(MetaStore& meta);
+Task<pb::Registry> RegistryOfOldRelease(MetaStore& meta);
 
 // Moves each drain by name to the id of the worker that had that name, once that is heard. A
 // replacement would otherwise inherit it. An old backup brings such drains back, so this never

@@ -16,7 +16,7 @@ namespace eshuf {
 namespace {
 
 // A worker that has just died is taken for dead within a look, and the asker outwaits a look.
-constexpr Duration kLookPatience = kDeadAfter + 1500ms;
+constexpr Duration kLookTimeout = kDeadAfter + (3 * kHeartbeatInterval);
 
 std::string ProblemIn(const HealingStatus& status) {
   const HealingReport& report = status.report;
@@ -41,7 +41,7 @@ class ReadinessService {
   explicit ReadinessService(CoordinatorContext& coordinator)
       : coordinator_(&coordinator),
         host_(&coordinator.host),
-        roster_(&coordinator.fleet.roster),
+        membership_(&coordinator.fleet.membership),
         looks_(*host_, kPauseBeforeRetry) {
     coordinator.server.Handle(*this, &ReadinessService::Answer);
   }
@@ -52,14 +52,14 @@ class ReadinessService {
     pb::Readiness answer;
     answer.set_problem(ProblemOfWorker(question));
     if (!answer.problem().empty()) co_return answer;
-    const auto look = [this] { return Within(*host_, kLookPatience, "the check", Look()); };
+    const auto look = [this] { return Within(*host_, kLookTimeout, "the check", Look()); };
     const std::string problem = co_await looks_.Get(true, look);
     answer.set_problem(problem.empty() ? ProblemOfWorker(question) : problem);
     co_return answer;
   }
 
   [[nodiscard]] std::string ProblemOfWorker(const pb::AskReadiness& question) const {
-    const Member* const worker = roster_->Find(WorkerId(question.worker()));
+    const Member* const worker = membership_->Find(WorkerId(question.worker()));
     if (worker == nullptr || !worker->live ||
         worker->heartbeat.incarnation() != question.incarnation()) {
       throw Error(ErrorKind::kUnavailable, "the coordinator does not hear this worker");
@@ -72,19 +72,19 @@ class ReadinessService {
   Task<std::string> Look() {
     const Instant began = host_->Now();
     MetaStore& meta = coordinator_->catalog.meta;
-    co_await roster_->Settled();
+    co_await membership_->Settled();
     if (!std::ranges::all_of(co_await meta.Members(), &MetaMember::votes))
       co_return "a member of etcd does not vote";
     if (co_await losses_.CountOrphans(*coordinator_) > 0)
       co_return "workers hold data that the metadata does not know";
     const uint32_t copies = coordinator_->options.DocumentCopies();
-    if (roster_->CopiesOwed(copies) < 2) {
+    if (membership_->CopiesOwed(copies) < 2) {
       const MetaGlimpse datasets = co_await meta.Glimpse(keys::Of(keys::kDatasets));
       if (datasets.count > 0) co_return "datasets have only one copy";
     }
     co_await UntilAllAreHeard(began);
-    const HealingStatus status = co_await ReadReport(meta, *roster_, copies);
-    if (roster_->MachinesWritable() < roster_->CopiesOwed(copies))
+    const HealingStatus status = co_await ReadReport(meta, *membership_, copies);
+    if (membership_->MachinesWritable() < membership_->CopiesOwed(copies))
       co_return "too few machines take data";
     if (std::string problem = ProblemIn(status); !problem.empty()) co_return problem;
     if (status.report.left.copies_missing != 0 && co_await AnyDatasetIsInPlace(meta))
@@ -95,13 +95,13 @@ class ReadinessService {
   // A worker that died just before `since` still seems live, and the healer's report still current.
   Task<> UntilAllAreHeard(Instant since) {
     const auto is_in_doubt = [since](const Member& one) { return one.live && one.heard < since; };
-    while (std::ranges::any_of(std::views::values(roster_->members()), is_in_doubt))
+    while (std::ranges::any_of(std::views::values(membership_->members()), is_in_doubt))
       co_await host_->Sleep(kReviewInterval);
   }
 
   CoordinatorContext* coordinator_;
   Host* host_;
-  Roster* roster_;
+  Membership* membership_;
   LossWatch losses_;
   FreshAnswers<bool, std::string> looks_;
 };

@@ -21,15 +21,15 @@ using MarksById = std::map<std::string, uint64_t>;
 // The marks are counted first, so that a later undrain and drain make the count too low.
 Task<> AddRetiredToBackup(CoordinatorContext& coordinator, MetaListing& catalog) {
   MetaStore& meta = coordinator.catalog.meta;
-  const Roster& roster = coordinator.fleet.roster;
+  const Membership& membership = coordinator.fleet.membership;
   MarksById retired;
-  for (const auto& [id, drain] : co_await ListDrains(meta, roster)) {
+  for (const auto& [id, drain] : co_await ListDrains(meta, membership)) {
     if (drain.revision <= 0) continue;
     const uint64_t marks = co_await CountDrainMarks(meta, id);
     retired[id] = marks;
   }
   if (retired.empty()) co_return;
-  auto status = co_await Try(ReadReport(meta, roster, coordinator.options.DocumentCopies()));
+  auto status = co_await Try(ReadReport(meta, membership, coordinator.options.DocumentCopies()));
   if (!status.ok()) co_return;
   const auto& drains = status.value().drains;
   std::erase_if(retired, [&](const auto& worker) {
@@ -40,13 +40,13 @@ Task<> AddRetiredToBackup(CoordinatorContext& coordinator, MetaListing& catalog)
   catalog.entries.push_back({keys::Of(keys::kRetiredAtBackup), nlohmann::json(retired).dump()});
 }
 
-Task<MetaTransaction::Put> ClearRetiredWorkers(MetaStore& meta, const pb::Register& former,
+Task<MetaTransaction::Put> ClearRetiredWorkers(MetaStore& meta, const pb::Registry& former,
                                                const std::set<WorkerId>& heard) {
   std::set<std::string> cleared;
   const std::optional<MetaEntry> entry = co_await meta.Get(keys::Of(keys::kRetiredAtBackup));
   if (!entry) co_return ClearedEntry(cleared);
   const auto retired = nlohmann::json::parse(entry->value).get<MarksById>();
-  const auto is_accounted_for = [&](const pb::Register::Worker& worker) {
+  const auto is_accounted_for = [&](const pb::Registry::Worker& worker) {
     return heard.contains(WorkerId(worker.id())) || retired.contains(IdText(worker.id()));
   };
   if (!std::ranges::all_of(former.workers(), is_accounted_for)) co_return ClearedEntry(cleared);

@@ -15,7 +15,7 @@ Task<> AddRetiredToBackup(CoordinatorContext& coordinator, MetaListing& catalog)
 // For the transaction that ends a restore. It clears none unless each other worker of the backup is
 // among those whose revocations were `heard`, since any of them may be the one that knows of an
 // undrain.
-Task<MetaTransaction::Put> ClearRetiredWorkers(MetaStore& meta, const pb::Register& former,
+Task<MetaTransaction::Put> ClearRetiredWorkers(MetaStore& meta, const pb::Registry& former,
                                                const std::set<WorkerId>& heard);
 
 }  // namespace eshuf

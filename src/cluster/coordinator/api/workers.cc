@@ -20,10 +20,19 @@ constexpr double kSlowestScoreMin = 0.1;
 
 constexpr uint64_t kMaintenanceSecondsMax = 30 * 86'400UL;
 
-nlohmann::json Describe(const Member& member, const Roster& roster, Instant now) {
+nlohmann::json Describe(const Member& member, const Membership& membership, Instant now) {
   nlohmann::json maintained_until;
-  if (roster.IsInMaintenance(member.id())) maintained_until = roster.maintenance().at(member.id());
+  if (membership.IsInMaintenance(member.id()))
+    maintained_until = membership.maintenance().at(member.id());
   const pb::Heartbeat& heartbeat = member.heartbeat;
+  nlohmann::json disks = nlohmann::json::array();
+  for (const pb::DiskReport& disk : heartbeat.disks()) {
+    disks.push_back(
+        {{"folder", disk.folder()},
+         {"total_bytes", disk.total_bytes()},
+         {"free_bytes", disk.free_bytes()},
+         {"failure", disk.failure().empty() ? nlohmann::json() : nlohmann::json(disk.failure())}});
+  }
   return {{"name", heartbeat.name()},
           {"id", IdText(member.id())},
           {"run", IdText(heartbeat.incarnation())},
@@ -40,6 +49,7 @@ nlohmann::json Describe(const Member& member, const Roster& roster, Instant now)
           {"cores", heartbeat.cores()},
           {"disk_total_bytes", heartbeat.disk_total_bytes()},
           {"disk_free_bytes", heartbeat.disk_free_bytes()},
+          {"disks", disks},
           {"blobs_damaged", heartbeat.blobs_damaged()},
           {"bytes_sent", heartbeat.bytes_sent()},
           {"bytes_spilled", heartbeat.bytes_spilled()},
@@ -50,12 +60,12 @@ nlohmann::json Describe(const Member& member, const Roster& roster, Instant now)
 
 // Who is in a rack decides what is drained, so that answer waits until it is whole.
 Task<HttpResponse> List(CoordinatorContext& coordinator, const ApiCall& call) {
-  Roster& roster = coordinator.fleet.roster;
+  Membership& membership = coordinator.fleet.membership;
   const auto rack = call.request.query.find("rack");
   const bool by_rack = rack != call.request.query.end();
   if (by_rack) {
-    co_await roster.Settled();
-    if (roster.Machines() == kEverSoMany) {
+    co_await membership.Settled();
+    if (membership.Machines() == kMachinesUnknown) {
       throw Error(ErrorKind::kUnavailable, "the register of workers has not been read yet");
     }
   }
@@ -63,14 +73,14 @@ Task<HttpResponse> List(CoordinatorContext& coordinator, const ApiCall& call) {
   nlohmann::json slowest;
   double highest = kSlowestScoreMin;
   const Instant now = coordinator.host.Now();
-  for (const auto& [name, member] : roster.ByName()) {
-    const bool has_retired = roster.Find(member->id()) == nullptr && member->drains();
+  for (const auto& [name, member] : membership.ByName()) {
+    const bool has_retired = membership.Find(member->id()) == nullptr && member->drains();
     if (by_rack ? member->heartbeat.rack() != rack->second : has_retired) continue;
     if (member->live && member->score.At(now) > highest) {
       slowest = name;
       highest = member->score.At(now);
     }
-    workers.push_back(Describe(*member, roster, now));
+    workers.push_back(Describe(*member, membership, now));
   }
   co_return JsonResponse({{"workers", workers}, {"slowest", slowest}});
 }
@@ -89,13 +99,13 @@ Task<HttpResponse> SetDraining(CoordinatorContext& coordinator, Presence& presen
     co_await SpreadDrain(coordinator, presence);
     co_return JsonResponse(*earlier);
   }
-  co_await coordinator.fleet.roster.Settled();
+  co_await coordinator.fleet.membership.Settled();
   // A worker that has moved or retired is still found by the name under which it was drained.
   std::string id;
-  for (const auto& [key, earlier] : co_await ListDrains(meta, coordinator.fleet.roster)) {
+  for (const auto& [key, earlier] : co_await ListDrains(meta, coordinator.fleet.membership)) {
     if (earlier.name == name || key == name) id = key;
   }
-  const auto workers = coordinator.fleet.roster.ByName();
+  const auto workers = coordinator.fleet.membership.ByName();
   if (workers.contains(name)) id = IdText(workers.at(name)->id());
   if (id.empty()) throw Error(ErrorKind::kNotFound, "no worker named {}", name);
   const std::string& old_name = workers.contains(name) ? workers.at(name)->FirstName() : name;
@@ -126,8 +136,8 @@ Task<HttpResponse> SetMaintenance(CoordinatorContext& coordinator, Presence& pre
   MetaStore& meta = coordinator.catalog.meta;
   std::optional<nlohmann::json> answer = co_await EarlierAnswer(meta, call);
   if (!answer) {
-    co_await coordinator.fleet.roster.Settled();
-    const auto workers = coordinator.fleet.roster.ByName();
+    co_await coordinator.fleet.membership.Settled();
+    const auto workers = coordinator.fleet.membership.ByName();
     if (!workers.contains(name)) throw Error(ErrorKind::kNotFound, "no worker named {}", name);
     const WorkerId id = workers.at(name)->id();
     answer = {{"name", name}, {"id", IdText(id)}, {"maintained_until", nullptr}};

@@ -27,7 +27,7 @@ Task<BackupPage> ListForBackup(MetaStore& meta, int64_t revision, std::string fr
 
 // The next entries of a backup. They may also be pieces of a value, under keys::kPieces.
 struct RestoreStep {
-  std::string backup;  // Its checksum.
+  std::string backup;  // The backup's checksum.
   BackupEntries entries;
   bool first = true;
   bool completes = false;  // These are the last entries, though the restore may not end yet.

@@ -32,7 +32,7 @@ class Datasets {
       : host_(&host), meta_(&meta), owners_(&owners) {}
 
   // The team's upload of this name, which is begun if there is none. It may be READY already.
-  // Its id is the owner for blobs. Throws kConflict if it has another number of parts.
+  // The upload's id owns its blobs. Throws kConflict if it has another number of parts.
   // A `incarnation` other than 0 takes the upload over from earlier ones.
   Task<StoredDataset> OpenUpload(std::string team, std::string name, uint32_t parts,
                                  uint64_t incarnation = 0, MetaTransaction fence = {});

@@ -5,6 +5,7 @@
 
 #include "cluster/coordinator/catalog/attempts.h"
 #include "cluster/coordinator/catalog/keys.h"
+#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -16,7 +17,7 @@ bool IsShutByRestore(std::string_view key) {
 }
 
 Error Restoring() {
-  return {ErrorKind::kUnavailable,
+  return {codes::kRestoreUnfinished.As(ErrorKind::kUnavailable),
           "teams are shut out and nothing can change until the restore has ended; if it was "
           "interrupted, run `eshuf restore` again"};
 }

@@ -30,7 +30,7 @@ MetaTransaction SetGrants(Record& record, const std::vector<std::string>& names,
 bool ApplyRevocations(std::string_view key, std::string& value,
                       const std::set<std::string>& revoked);
 
-// The same for all that is stored.
+// Applies the revocations to every stored record.
 Task<> ApplyRevocations(MetaStore& meta, const std::set<std::string>& revoked);
 
 // Whether some revocation could change the entry.

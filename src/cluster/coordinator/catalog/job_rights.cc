@@ -3,15 +3,19 @@
 #include <algorithm>
 
 #include "cluster/coordinator/catalog/closed_teams.h"
+#include "cluster/coordinator/catalog/fenced_store.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/records.h"
 #include "cluster/coordinator/catalog/teams.h"
 #include "cluster/coordinator/catalog/tokens.h"
+#include "runtime/base/task_group.h"
 
 namespace eshuf {
 namespace {
 
 using Conditions = std::vector<MetaTransaction::Condition>;
+
+constexpr size_t kDatasetsAtOnce = 8;
 
 std::string HashOfSubmitters(JobId job) {
   const std::string hash = HashOfToken("submitters-of:" + IdText(job));
@@ -82,6 +86,34 @@ Task<Conditions> RequireAll(MetaStore& meta, const pb::JobRecord& job, DatasetsS
   co_return unchanged;
 }
 
+std::set<std::string> TeamsOf(const pb::JobRecord& job) {
+  std::set<std::string> teams{job.team()};
+  for (const pb::JobRecord::Input& input : job.datasets()) {
+    const size_t slash = input.name().find('/');
+    if (slash != std::string::npos) teams.insert(input.name().substr(0, slash));
+  }
+  return teams;
+}
+
+// Each of the next three adds its conditions if it finds the usual case, and otherwise none.
+Task<> AddIfOpen(MetaStore& meta, std::set<std::string> teams, Conditions& unchanged) {
+  if (!(co_await ListClosedTeams(meta)).empty()) co_return;
+  for (const std::string& team : teams) unchanged.push_back({keys::Of(keys::kClosed, team), 0});
+}
+
+Task<> AddIfValid(MetaStore& meta, std::string token_id, Conditions& unchanged) {
+  Submitters ignored;
+  co_await Upholds(meta, std::move(token_id), ignored, unchanged);
+}
+
+Task<> AddIfShared(MetaStore& meta, OwnerId id, std::string team, Conditions& unchanged) {
+  const std::string key = keys::Of(keys::kDatasets, id);
+  const auto dataset = co_await ReadRecord<pb::DatasetRecord>(meta, key);
+  if (dataset && std::ranges::count(dataset->record.shared_with(), team) > 0) {
+    unchanged.push_back({key, dataset->revision});
+  }
+}
+
 }  // namespace
 
 std::set<OwnerId> BorrowedDatasets(const pb::JobRecord& job) {
@@ -98,12 +130,8 @@ std::set<OwnerId> BorrowedDatasets(const pb::JobRecord& job) {
 Task<Conditions> RequireOpenTeams(MetaStore& meta, const pb::JobRecord& job) {
   Conditions still_open;
   if (job.team() == kAdminTeam) co_return still_open;
-  std::set<std::string> teams{job.team()};
-  for (const pb::JobRecord::Input& input : job.datasets()) {
-    const size_t slash = input.name().find('/');
-    if (slash != std::string::npos) teams.insert(input.name().substr(0, slash));
-  }
-  for (const std::string& team : teams) still_open.push_back(co_await RequireOpen(meta, team));
+  for (const std::string& team : TeamsOf(job))
+    still_open.push_back(co_await RequireOpen(meta, team));
   co_return still_open;
 }
 
@@ -120,6 +148,25 @@ Task<Conditions> RequireRights(MetaStore& meta, const pb::JobRecord& job, Datase
   const std::string commit = keys::Of(keys::kTokens, HashOfCommit(JobId(job.id())));
   if (rights.Is(ErrorKind::kDenied) && co_await meta.Get(commit)) co_return Conditions();
   co_return std::move(rights.value());
+}
+
+Task<std::optional<Conditions>> ReadUsualRights(RunQueue& queue, MetaStore& meta,
+                                                const pb::JobRecord& job) {
+  if (job.team() == kAdminTeam || job.submitter().empty()) co_return std::nullopt;
+  const std::set<std::string> teams = TeamsOf(job);
+  const std::set<OwnerId> borrowed = BorrowedDatasets(job);
+  Conditions unchanged;
+  const auto add_share = [&, next = borrowed.begin()](size_t) mutable {
+    return AddIfShared(meta, *next++, job.team(), unchanged);
+  };
+  TaskGroup reads(queue);
+  reads.Spawn(RequireNoRestore(meta));
+  reads.Spawn(AddIfOpen(meta, teams, unchanged));
+  reads.Spawn(AddIfValid(meta, job.submitter(), unchanged));
+  reads.Spawn(ForEach(queue, borrowed.size(), kDatasetsAtOnce, add_share));
+  const Result<> read = co_await Try(reads.Join());
+  if (!read.ok() || unchanged.size() != teams.size() + 1 + borrowed.size()) co_return std::nullopt;
+  co_return unchanged;
 }
 
 }  // namespace eshuf

@@ -27,7 +27,7 @@ std::string HashOfSubmitter(JobId job, const std::string& token_id);
 // token that the last one lost for still valid.
 std::string HashOfDenial(JobId job);
 
-// Those of the job's datasets that belong to other teams.
+// The job's datasets that belong to other teams.
 std::set<OwnerId> BorrowedDatasets(const pb::JobRecord& job);
 
 // As RequireOpen, for the job's team and for those whose datasets it borrows.
@@ -42,5 +42,11 @@ using DatasetsSeen = std::map<OwnerId, std::optional<Stored<pb::DatasetRecord>>>
 Task<std::vector<MetaTransaction::Condition>> RequireRights(MetaStore& meta,
                                                             const pb::JobRecord& job,
                                                             DatasetsSeen* seen = nullptr);
+
+// The conditions of RequireOpenTeams and RequireRights in the usual case, read in one round trip.
+// They guard all that was read, so a commit may use them however old they are. No value if any team
+// is closed, or the job's first token or a share is not plainly valid: then call those two.
+Task<std::optional<std::vector<MetaTransaction::Condition>>> ReadUsualRights(
+    RunQueue& queue, MetaStore& meta, const pb::JobRecord& job);
 
 }  // namespace eshuf

@@ -94,7 +94,7 @@ class Jobs {
   // changed since.
   Task<std::optional<StoredJob>> Update(StoredJob changed, MetaTransaction transaction = {});
 
-  // The same for several jobs that stay active, in one transaction. False if any has changed.
+  // Updates several jobs that stay active, in one transaction. False if any has changed.
   Task<bool> UpdateAll(std::span<StoredJob> changed, MetaTransaction transaction);
 
   // Update, for a change to the document pointer or the sharing.
@@ -112,8 +112,8 @@ class Jobs {
   Task<FreedRoom> RoomFreedBy(pb::JobRecord job);
 
   struct Replaced {
-    std::vector<JobId> older;  // Those that keep_last removes once the job has committed.
-    std::vector<JobId> twins;  // Of its own number, but with other exclusions or amounts.
+    std::vector<JobId> older;  // The jobs that keep_last removes once the job has committed.
+    std::vector<JobId> twins;  // Jobs of the same epoch, with other exclusions or amounts.
   };
 
   // The epochs of its run that a job takes the place of. The job need not have been stored.

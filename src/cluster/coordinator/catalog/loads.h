@@ -52,7 +52,7 @@ class Loads {
   // Throws kNotFound if the load has ended.
   Task<LoadFence> Fence(Load load);
 
-  // It is paused if it has enough `bytes_to_keep`.
+  // The load is only paused if it has enough `bytes_to_keep`.
   Task<> End(Load load, uint64_t bytes_to_keep = 0);
 
   // Ends or pauses a load unless it has been renewed since it was listed.

@@ -32,7 +32,7 @@ class Census {
 
   [[nodiscard]] bool IsFinished(OwnerId id) const;
 
-  // The same for all ids: for each range of finished ones, its first, and the one after its last.
+  // For each range of finished ids, its first id and the one after its last.
   [[nodiscard]] std::vector<uint64_t> FinishedBounds() const;
 
   [[nodiscard]] const std::set<OwnerId>& live() const { return live_; }

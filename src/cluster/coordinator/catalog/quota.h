@@ -19,7 +19,7 @@ struct Catalog;
 struct Usage {
   uint64_t stored_bytes = 0;   // Of datasets, loads, and epochs that are made or to be.
   uint64_t jobs = 0;           // Queued or running.
-  uint64_t loading_bytes = 0;  // Those of the stored bytes that are in no recorded part.
+  uint64_t loading_bytes = 0;  // The stored bytes that are in no recorded part.
 };
 
 struct Allowance {

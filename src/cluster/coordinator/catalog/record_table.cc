@@ -13,8 +13,8 @@ namespace {
 
 // So many of the newest records are fetched each time. A store that still has one of them at its
 // revision has not been emptied, nor gone back to before it.
-constexpr size_t kWitnesses = 128;
-constexpr size_t kWitnessBytes = kMiB;  // At first there are fewer, if they are wide.
+constexpr size_t kAnchors = 128;
+constexpr size_t kAnchorBytes = kMiB;  // At first there are fewer, if they are wide.
 
 constexpr uint64_t kDeletionHints = 1024;
 
@@ -39,18 +39,18 @@ Task<bool> RecordTable<Record>::CatchUp() {
   std::vector<const Stored<Record>*> newest;
   newest.reserve(records_.size());
   for (const auto& [key, record] : records_) newest.push_back(&record);
-  std::ranges::partial_sort(newest, newest.begin() + std::min(kWitnesses + 1, newest.size()),
+  std::ranges::partial_sort(newest, newest.begin() + std::min(kAnchors + 1, newest.size()),
                             std::greater(), &Stored<Record>::revision);
-  const auto is_witness = [&](const MetaEntry& entry) {
+  const auto is_anchor = [&](const MetaEntry& entry) {
     const auto known = records_.find(entry.key);
     return known != records_.end() && known->second.revision == entry.revision;
   };
   int64_t settled = 0;
   MetaListing changed;
-  for (size_t count = 0, bytes = 0; std::ranges::none_of(changed.entries, is_witness);) {
-    if (count == kWitnesses) co_return false;
-    const size_t bytes_max = std::max(kWitnessBytes, 4 * bytes);
-    while (count < std::min(kWitnesses, newest.size()) && bytes < bytes_max) {
+  for (size_t count = 0, bytes = 0; std::ranges::none_of(changed.entries, is_anchor);) {
+    if (count == kAnchors) co_return false;
+    const size_t bytes_max = std::max(kAnchorBytes, 4 * bytes);
+    while (count < std::min(kAnchors, newest.size()) && bytes < bytes_max) {
       bytes += newest[count++]->record.ByteSizeLong();
     }
     if (count == newest.size()) co_return false;

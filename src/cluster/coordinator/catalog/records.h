@@ -19,7 +19,7 @@
 namespace eshuf {
 
 // A record has the lowest version whose readers do the right thing with it. Those of version 1
-// would run a mixture as a plain job, held-out records and all. Those of version 2 would take
+// would run a mixture as a plain job, held-out records and all. Readers of version 2 would take
 // other records than a mixture that holds out by content, or has starts. Those of version 3 know
 // neither exclusions nor stops. Those before version 7 know no key column.
 inline uint32_t VersionFor(const pb::JobRecord& job) {
@@ -31,8 +31,8 @@ inline uint32_t VersionFor(const pb::JobRecord& job) {
   if (mix.holdout_by_content() || (mix.sources_size() > 0 && mix.sources(0).has_start())) return 3;
   return job.has_mix() ? 2 : 1;
 }
-// Those of version 2 would take a dataset whose header is kept apart for one without a header.
-// Those of version 3 would give a withheld one to new jobs.
+// Readers of version 2 would take a dataset whose header is kept apart for one without a header.
+// Readers of version 3 would give a withheld one to new jobs.
 inline uint32_t VersionFor(const pb::DatasetRecord& dataset) {
   if (dataset.withheld()) return 5;
   return dataset.header_apart() ? 3 : 1;
@@ -43,6 +43,10 @@ inline constexpr uint32_t kCoordinatorVersion = 3;
 inline uint32_t VersionFor(const pb::CoordinatorRecord& one) {
   const bool is_earlier = one.version() != 0 && one.version() < kCoordinatorVersion;
   return is_earlier ? one.version() : kCoordinatorVersion;
+}
+// Readers before version 8 would let a monitor add data.
+inline uint32_t VersionFor(const pb::TeamRecord& team) {
+  return team.role() == pb::TeamRecord::MEMBER ? 1 : 8;
 }
 uint32_t VersionFor(const auto& /*record*/) { return 1; }
 
@@ -58,10 +62,11 @@ struct Principal {
   int64_t team_revision = 0;
   bool admin = false;
   bool read_only = false;
-  std::string token_hash;  // Empty for the administrator.
+  bool monitor = false;    // A monitor sees the state of the whole cluster, and nothing else.
+  std::string token_hash;  // Empty for the token that follows from the secret.
   int64_t expires = 0;     // When the token does, in Unix seconds. 0 for never.
 
-  std::set<std::string> closed_teams;  // Their shares do not count. See closed_teams.h.
+  std::set<std::string> closed_teams;  // Closed teams' shares do not count. See closed_teams.h.
 
   // The beginning of each transaction that the request makes. See fenced_store.h.
   MetaTransaction fence;

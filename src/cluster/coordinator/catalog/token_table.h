@@ -25,7 +25,7 @@ class TokenTable {
   // emptied or has gone back in time.
   Task<> Refresh();
 
-  // These may change whenever the caller waits.
+  // The results may change whenever the caller waits.
   [[nodiscard]] const std::set<std::string>& revoked() const { return copy_.revoked; }
   [[nodiscard]] const HashSums& sums_of_revoked() const { return copy_.sums; }
   [[nodiscard]] Tokens Unrevoked() const;

@@ -9,7 +9,7 @@ namespace eshuf {
 namespace {
 
 // After this long a worker had better ask another coordinator.
-constexpr Duration kCensusAgeMax = 20s;
+constexpr Duration kCensusAgeMax = 4 * kUpkeepPeriod;
 
 class CensusTaker {
  public:
@@ -52,7 +52,8 @@ class CensusTaker {
 Task<> ServeGarbage(CoordinatorContext& coordinator) {
   CensusTaker taker(coordinator);
   coordinator.server.Handle(taker, &CensusTaker::Answer);
-  co_await Repeat(coordinator.host, "census_failed", 500ms, [&taker] { return taker.Update(); });
+  co_await Repeat(coordinator.host, "census_failed", kSlowPoll / 2,
+                  [&taker] { return taker.Update(); });
 }
 
 }  // namespace eshuf

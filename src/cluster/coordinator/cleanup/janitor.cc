@@ -22,9 +22,8 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kChorePeriod = 500ms;
-constexpr Duration kHistoryKept = 30s;
-constexpr Duration kRemovalsToldEvery = 5s;
+constexpr Duration kChorePeriod = kSlowPoll / 2;
+constexpr Duration kHistoryKept = 6 * kUpkeepPeriod;
 constexpr size_t kRemovalsAtOnce = 16;
 
 // Tells which keys have not been written for long. That is measured here, so no clock of
@@ -34,11 +33,11 @@ class IdleWatch {
   // Keys that are not shown between two calls are forgotten.
   void BeginLook() { before_ = std::exchange(seen_, {}); }
 
-  bool IsIdle(const std::string& key, int64_t revision, Instant now, Duration patience) {
+  bool IsIdle(const std::string& key, int64_t revision, Instant now, Duration timeout) {
     const auto before = before_.find(key);
     const bool same = before != before_.end() && before->second.revision == revision;
     seen_[key] = same ? before->second : Sighting{revision, now};
-    return now - seen_[key].since > patience;
+    return now - seen_[key].since > timeout;
   }
 
  private:
@@ -69,7 +68,7 @@ class Janitor {
     chores.Spawn(Every(kChorePeriod, &Janitor::FollowWithdrawals));
     chores.Spawn(Every(kUploadIdleMax / 10, &Janitor::AbandonIdleUploads));
     chores.Spawn(Every(kUploadIdleMax / 10, &Janitor::ExpireIdleLoads));
-    chores.Spawn(Every(kRemovalsToldEvery, &Janitor::TellOfRemovals));
+    chores.Spawn(Every(kUpkeepPeriod, &Janitor::TellOfRemovals));
     chores.Spawn(Every(kHistoryKept / 3, &Janitor::TrimEvents));
     chores.Spawn(Every(kHistoryKept, &Janitor::TrimAttempts));
     chores.Spawn(Every(kHistoryKept, &Janitor::Compact));
@@ -174,8 +173,8 @@ class Janitor {
     std::vector<ListedLoad> loads;
     std::vector<ListedLoad> paused;
     for (const ListedLoad& listed : all) {
-      const Duration patience = listed.load.paused() ? kPausedLoadLife : kUploadIdleMax;
-      if (loads_.IsIdle(listed.fence.key, listed.fence.revision, host_->Now(), patience)) {
+      const Duration timeout = listed.load.paused() ? kPausedLoadLife : kUploadIdleMax;
+      if (loads_.IsIdle(listed.fence.key, listed.fence.revision, host_->Now(), timeout)) {
         loads.push_back(listed);
       } else if (listed.load.paused()) {
         paused.push_back(listed);
@@ -197,7 +196,7 @@ class Janitor {
   // A restore cannot look up the marks of a worker that is off, and that its backup does not list.
   Task<> RepeatDrainsOfLateWorkers() {
     std::map<WorkerId, DrainSubject> late;
-    for (const auto& [id, member] : coordinator_->fleet.roster.members()) {
+    for (const auto& [id, member] : coordinator_->fleet.membership.members()) {
       if (!member.live || drains_repeated_.contains(id)) continue;
       late[id] = {IdText(id), member.heartbeat.name(), member.FirstName()};
     }

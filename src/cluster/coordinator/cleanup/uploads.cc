@@ -12,7 +12,8 @@ Task<> AbandonUpload(CoordinatorContext& coordinator, OwnerId upload, uint64_t i
     coordinator.host.Log("upload_kept", "{} has a part that is not recorded", IdText(upload));
     co_return co_await coordinator.catalog.datasets.Keep(upload);
   }
-  if (survey.CouldMissADocument(coordinator.fleet.roster, coordinator.options.DocumentCopies())) {
+  if (survey.CouldMissADocument(coordinator.fleet.membership,
+                                coordinator.options.DocumentCopies())) {
     throw Error(ErrorKind::kUnavailable, "too few machines say that upload {} is unfinished",
                 IdText(upload));
   }

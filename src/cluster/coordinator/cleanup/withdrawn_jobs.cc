@@ -16,12 +16,11 @@ namespace eshuf {
 namespace {
 
 constexpr size_t kJobsAtOnce = 32;
-constexpr Duration kDocumentsPatience = 2s;
 
 class Review {
  public:
   explicit Review(CoordinatorContext& coordinator)
-      : coordinator_(&coordinator), documents_due_(coordinator.host.Now() + kDocumentsPatience) {}
+      : coordinator_(&coordinator), documents_due_(coordinator.host.Now() + kLookupTimeout) {}
 
   Task<> FailIfWithdrawn(const pb::JobRecord& brief) {
     Jobs& jobs = coordinator_->catalog.jobs;

@@ -18,7 +18,7 @@
 namespace eshuf {
 
 struct CoordinatorContext {
-  [[nodiscard]] const ClusterClock& clock() const { return fleet.roster.clock(); }
+  [[nodiscard]] const ClusterClock& clock() const { return fleet.membership.clock(); }
 
   Host& host;
   Disk& disk;
@@ -32,7 +32,7 @@ struct CoordinatorContext {
   CoordinatorOptions options;
   Semaphore joining{1};   // Of an upload's parts, which takes as much memory as its whole index.
   Semaphore sealing{16};  // Of parts with long lists, which are held while they are checked.
-  std::map<OwnerId, Semaphore> topping_up{};  // One job at a time mends a dataset. See top_up.h.
+  std::map<OwnerId, Semaphore> topping_up{};  // One job at a time repairs a dataset. See top_up.h.
   Instant reread_progressed{};                // When a lost block last came back from its source.
 
   // Reads the number of the record at a position of a committed epoch. ServeReadApi sets it.

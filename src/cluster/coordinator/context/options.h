@@ -24,14 +24,15 @@ struct CoordinatorOptions {
   // How other coordinators reach the RPC listener: "HOST:PORT". If empty, the listener's address.
   std::string address;
 
-  // The same of all the cluster's coordinators, whether they run or not.
+  // The addresses of all the cluster's coordinators, whether they run or not.
   std::vector<std::string> all_addresses;
 
   // The RPC address of a worker that has not been heard, or nothing if its name does not tell.
   std::function<std::string(const std::string& name)> address_of_worker =
       [](const std::string& /*name*/) { return ""; };
 
-  CertificateState certificate;  // Of the API.
+  // Of the API. It changes when the certificate is renewed.
+  std::function<CertificateState()> certificate = [] { return CertificateState(); };
 
   // Of datasets and documents. What was stored with a higher number of `copies` keeps that, so that
   // one host's mistaken flag deletes nothing.

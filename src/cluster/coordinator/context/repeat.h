@@ -18,7 +18,8 @@ inline Task<> Repeat(Host& host, std::string_view event, Duration period,
     const Instant began = host.Now();
     const Result<> done = co_await Try(chore());
     if (!done.ok()) host.Log(event, "{}", done.error().what());
-    const Duration rest = done.ok() ? std::min<Duration>(4 * (host.Now() - began), 10s) : 0s;
+    const Duration rest =
+        done.ok() ? std::min<Duration>(4 * (host.Now() - began), 2 * kUpkeepPeriod) : 0s;
     co_await host.Sleep(std::max(period, rest));
   }
 }

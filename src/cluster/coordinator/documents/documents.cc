@@ -25,7 +25,7 @@ Task<std::shared_ptr<const Document>> Documents::Load(pb::Blob blob) {
   const Semaphore::Permit turn = co_await WithTraits(fleet_.host, {}, turns->Acquire());
 
   if (const auto known = Find(key)) co_return std::static_pointer_cast<const Document>(known);
-  co_await fleet_.roster.Settled();
+  co_await fleet_.membership.Settled();
   std::shared_ptr<const Document> document;
   co_await Fetch(blob, document);
   Remember(blob, document);
@@ -39,14 +39,14 @@ Task<> Documents::Fetch(const pb::Blob& blob, std::shared_ptr<const PackedDatase
   DatasetReader reader;
   BlobSink sink{.begin = [&] { reader = DatasetReader(earlier); },
                 .add = [&](std::string_view bytes) { reader.Add(bytes); }};
-  co_await shelves_->Load(blob, std::move(sink));
+  co_await mirrors_->Load(blob, std::move(sink));
   co_await MoveBytes(fleet_.host, blob.size(),
                      [&] { dataset = std::make_shared<PackedDataset>(reader.Finish()); });
 }
 
 Task<> Documents::Fetch(const pb::Blob& blob, std::shared_ptr<const PackedEpoch>& epoch) {
   std::string bytes;
-  co_await shelves_->Load(blob, BlobSink::Of(bytes, blob));
+  co_await mirrors_->Load(blob, BlobSink::Of(bytes, blob));
   co_await MoveBytes(fleet_.host, blob.size(),
                      [&] { epoch = std::make_shared<PackedEpoch>(std::move(bytes)); });
 }

@@ -8,8 +8,8 @@
 #include <utility>
 
 #include "cluster/coordinator/documents/fleet.h"
+#include "cluster/coordinator/documents/mirrors.h"
 #include "cluster/coordinator/documents/packed.h"
-#include "cluster/coordinator/documents/shelves.h"
 #include "cluster/protocol/ids.h"
 #include "runtime/base/signal.h"
 #include "runtime/base/task.h"
@@ -18,12 +18,12 @@ namespace eshuf {
 
 class Documents {
  public:
-  Documents(Fleet fleet, Shelves& shelves) : fleet_(fleet), shelves_(&shelves) {}
+  Documents(Fleet fleet, DocumentMirrors& mirrors) : fleet_(fleet), mirrors_(&mirrors) {}
 
-  [[nodiscard]] Shelves& shelves() const { return *shelves_; }
+  [[nodiscard]] DocumentMirrors& mirrors() const { return *mirrors_; }
 
   // Callers that want the same document share one fetch. If no holder gives it, it comes from
-  // the shelves. Throws as LoadBytes and PackedDataset do.
+  // the mirrors. Throws as LoadBytes and PackedDataset do.
   Task<std::shared_ptr<const PackedDataset>> Dataset(pb::Blob blob);
   Task<std::shared_ptr<const PackedEpoch>> Epoch(pb::Blob blob);
 
@@ -52,7 +52,7 @@ class Documents {
   [[nodiscard]] std::shared_ptr<const void> Find(Key key);
 
   Fleet fleet_;
-  Shelves* shelves_;
+  DocumentMirrors* mirrors_;
   std::list<Entry> recent_;  // The last used first.
   std::map<Key, std::list<Entry>::iterator> index_;
   std::map<Key, std::weak_ptr<Semaphore>> fetching_;

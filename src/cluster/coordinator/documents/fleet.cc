@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-#include "cluster/coordinator/membership/takers.h"
+#include "cluster/coordinator/membership/placement_candidates.h"
 #include "cluster/store/remote_blobs.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/running_hash.h"
@@ -22,24 +22,24 @@ class Placement {
       : fleet_(fleet), blob_(&blob), pieces_(pieces), sends_(fleet.host) {}
 
   Task<> Reach(uint32_t copies, uint32_t at_least) {
-    if (fleet_.CopiesWritable(copies) < copies) co_await fleet_.roster.Settled();
-    const Duration rival_delay = 500ms + (1s * blob_->size() / kMiB);
+    if (fleet_.CopiesWritable(copies) < copies) co_await fleet_.membership.Settled();
+    const Duration rival_delay = (2 * kLateMargin) + (1s * blob_->size() / kMiB);
     Instant rival_at = fleet_.host.Now() + rival_delay;
     for (size_t rivals = 0;;) {
       const size_t wanted = std::max(fleet_.CopiesWritable(copies), at_least);
       if (std::cmp_greater_equal(blob_->holders_size(), wanted)) co_return;
       if (fleet_.host.Now() >= rival_at) {
-        for (const WorkerId worker : sending_) fleet_.roster.Doubt(worker);
+        for (const WorkerId worker : sending_) fleet_.membership.Doubt(worker);
         if (rivals < 2 * wanted) tried_ = sending_;  // Those that failed may be back.
         rivals = std::min<size_t>(rivals + 1, 2 * wanted);
         rival_at = fleet_.host.Now() + rival_delay;
       }
       const bool has_heirs = std::cmp_greater_equal(
-          blob_->holders_size(), std::max(fleet_.roster.CopiesPossible(copies), at_least));
+          blob_->holders_size(), std::max(fleet_.membership.CopiesPossible(copies), at_least));
       while (blob_->holders_size() + sending_.size() < wanted + rivals && SendToNext(has_heirs)) {
       }
       if (sending_.empty()) throw TooFew(wanted);
-      co_await WaitAtMost(fleet_.host, ended_, 250ms);
+      co_await WaitAtMost(fleet_.host, ended_, kLateMargin);
     }
   }
 
@@ -48,23 +48,24 @@ class Placement {
   bool SendToNext(bool has_heirs) {
     std::vector<WorkerId> taken(blob_->holders().begin(), blob_->holders().end());
     taken.insert(taken.end(), sending_.begin(), sending_.end());
-    Roster& roster = fleet_.roster;
-    const std::vector<Location> holders = LocationsOf(roster, taken);
+    Membership& membership = fleet_.membership;
+    const std::vector<Location> holders = LocationsOf(membership, taken);
     const auto bid = [&](const Member& worker) -> std::optional<Bid> {
       if (tried_.contains(worker.id())) return std::nullopt;
-      if (!roster.disks().HasRoom(worker.id(), blob_->size(), DiskUse::kWork)) return std::nullopt;
+      if (!membership.disks().HasRoom(worker.id(), blob_->size(), DiskUse::kWork))
+        return std::nullopt;
       return Bid{.is_late = worker.late() || !worker.live};
     };
     const Member* member =
-        takers_.Place({.holders = holders, .chance = fleet_.host.Random(), .compared = 1}, bid);
+        candidates_.Place({.holders = holders, .chance = fleet_.host.Random(), .compared = 1}, bid);
     if (member == nullptr && has_heirs) {
-      for (const auto& [id, one] : roster.members()) {
+      for (const auto& [id, one] : membership.members()) {
         if (one.duty == Duty::kLeaves && !HasMachine(holders, LocationOf(one)) && bid(one))
           member = &one;
       }
     }
     if (member == nullptr) return false;
-    roster.disks().Charge(member->id(), blob_->size());
+    membership.disks().Charge(member->id(), blob_->size());
     tried_.insert(member->id());
     sending_.insert(member->id());
     sends_.Spawn(SendTo(*member));
@@ -73,7 +74,8 @@ class Placement {
 
   // A machine that loses power closes no connection.
   Task<> ThrowAtRestart(const Member& worker, uint64_t incarnation) {
-    while (worker.heartbeat.incarnation() == incarnation) co_await fleet_.roster.changed().Wait();
+    while (worker.heartbeat.incarnation() == incarnation)
+      co_await fleet_.membership.changed().Wait();
     throw Error(ErrorKind::kUnavailable, "{} has restarted", worker.name());
   }
 
@@ -89,8 +91,8 @@ class Placement {
       tried_.erase(worker.id());
     } else {
       failure_ = sent.error();
-      if (sent.Is(ErrorKind::kUnavailable)) fleet_.roster.Doubt(worker.id());
-      if (sent.Is(ErrorKind::kExhausted)) fleet_.roster.disks().NoteFull(worker.id());
+      if (sent.Is(ErrorKind::kUnavailable)) fleet_.membership.Doubt(worker.id());
+      if (sent.Is(ErrorKind::kExhausted)) fleet_.membership.disks().NoteFull(worker.id());
     }
     ended_.NotifyAll();
   }
@@ -104,7 +106,7 @@ class Placement {
   Fleet fleet_;
   pb::Blob* blob_;
   std::span<const std::string_view> pieces_;
-  Takers takers_{fleet_.roster, fleet_.is_for_job};
+  PlacementCandidates candidates_{fleet_.membership, fleet_.is_for_job};
   std::set<WorkerId> tried_;
   std::set<WorkerId> sending_;
   std::optional<Error> failure_;
@@ -113,8 +115,8 @@ class Placement {
 };
 
 Task<> ReadWhole(BlobSink sink, Fleet fleet, const pb::Blob& blob, std::vector<pb::Peer> peers,
-                 Duration patience) {
-  RemoteBlobStream stream(fleet.rpc, blob, std::move(peers), 0, blob.size(), patience);
+                 Duration timeout) {
+  RemoteBlobStream stream(fleet.rpc, blob, std::move(peers), 0, blob.size(), timeout);
   sink.begin();
   std::string frame(std::min(kFrameBytes, blob.size()), '\0');
   uint32_t crc = 0;
@@ -161,10 +163,10 @@ Task<pb::Blob> SaveDocument(Fleet fleet, OwnerId owner, std::vector<std::string_
 }
 
 Task<> ReadFromHolders(Fleet fleet, const pb::Blob& blob, BlobRead read) {
-  const auto known = [&](WorkerId id) { return fleet.roster.IsLive(id); };
-  if (std::ranges::none_of(HoldersOf(blob), known)) co_await fleet.roster.Settled();
-  const Result<> outcome = co_await Try(read(fleet.roster.Holders(blob), 2s));
-  const auto unheard = [&](WorkerId id) { return fleet.roster.Find(id) == nullptr; };
+  const auto known = [&](WorkerId id) { return fleet.membership.IsLive(id); };
+  if (std::ranges::none_of(HoldersOf(blob), known)) co_await fleet.membership.Settled();
+  const Result<> outcome = co_await Try(read(fleet.membership.Holders(blob), kLookupTimeout));
+  const auto unheard = [&](WorkerId id) { return fleet.membership.Find(id) == nullptr; };
   if (outcome.Is(ErrorKind::kNotFound) && std::ranges::any_of(HoldersOf(blob), unheard)) {
     throw Error(ErrorKind::kUnavailable, "{}; another holder has not been heard of",
                 outcome.error().what());

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "cluster/coordinator/documents/packed.h"
-#include "cluster/coordinator/membership/roster.h"
+#include "cluster/coordinator/membership/membership.h"
 #include "cluster/coordinator/scheduling/scheduler.h"
 #include "cluster/protocol/blob_names.h"
 #include "cluster/protocol/ids.h"
@@ -24,7 +24,7 @@ namespace eshuf {
 struct Fleet {
   Host& host;
   RpcClient& rpc;  // With the cluster's pass.
-  Roster& roster;
+  Membership& membership;
   Scheduler& scheduler;
 
   // Only a job waits for workers that stall for up to a minute. A dead worker looks the same for so
@@ -32,7 +32,7 @@ struct Fleet {
   bool is_for_job = false;
 
   [[nodiscard]] Duration slack() const {
-    return is_for_job ? roster.slack_for_jobs() : roster.slack();
+    return is_for_job ? membership.slack_for_jobs() : membership.slack();
   }
   [[nodiscard]] const Condition& ViewOf(const Member& worker) const {
     return is_for_job ? worker.for_jobs : worker;
@@ -41,10 +41,10 @@ struct Fleet {
     return worker.live || ViewOf(worker).stalls;
   }
   [[nodiscard]] uint32_t CopiesWritable(uint32_t wanted) const {
-    return is_for_job ? roster.HeadcountForJobs().CopiesWritable(wanted)
-                      : roster.CopiesWritable(wanted);
+    return is_for_job ? membership.HeadcountForJobs().CopiesWritable(wanted)
+                      : membership.CopiesWritable(wanted);
   }
-  [[nodiscard]] Fleet ForJob() const { return {host, rpc, roster, scheduler, true}; }
+  [[nodiscard]] Fleet ForJob() const { return {host, rpc, membership, scheduler, true}; }
 };
 
 // Stores a serialized message too large for the metadata store, such as a pb::Dataset or a
@@ -54,12 +54,12 @@ struct Fleet {
 Task<pb::Blob> SaveDocument(Fleet fleet, OwnerId owner, std::string_view bytes, uint32_t copies,
                             uint32_t at_least = 1);
 
-// The same for bytes that are these pieces, end to end.
+// As the SaveDocument above, for bytes that are these pieces, end to end.
 Task<pb::Blob> SaveDocument(Fleet fleet, OwnerId owner, std::vector<std::string_view> pieces,
                             uint32_t copies, uint32_t at_least = 1);
 
 // Reads a blob from the first of these peers that gives it, and throws as RemoteBlobStream does.
-using BlobRead = std::function<Task<>(std::vector<pb::Peer>, Duration patience)>;
+using BlobRead = std::function<Task<>(std::vector<pb::Peer>, Duration timeout)>;
 Task<> ReadFromHolders(Fleet fleet, const pb::Blob& blob, BlobRead read);
 
 // Takes a blob's bytes from each `begin` on. `add` may run on other threads.

@@ -29,7 +29,7 @@ class HolderSets {
   void Add(const pb::Blob& blob);
 
   [[nodiscard]] const std::vector<Set>& all() const { return sets_; }
-  [[nodiscard]] size_t NumberOf(const pb::Blob& added) const;  // Its set's place among all.
+  [[nodiscard]] size_t NumberOf(const pb::Blob& added) const;  // The index of the blob's set.
   [[nodiscard]] uint64_t owner() const { return owner_; }      // 0 if there is no blob.
 
  private:

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "cluster/coordinator/driver/crew.h"
+#include "cluster/coordinator/driver/job_workers.h"
 #include "cluster/protocol/exchange.pb.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/intervals.h"

@@ -10,26 +10,26 @@
 
 namespace eshuf {
 
-Attempts::Attempts(Fleet fleet, Crew& crew, const pb::ExchangeJob& job, Signal& news)
+Attempts::Attempts(Fleet fleet, JobWorkers& job_workers, const pb::ExchangeJob& job, Signal& news)
     : fleet_(fleet),
-      crew_(&crew),
+      job_workers_(&job_workers),
       job_id_(job.id()),
       waves_(job.waves().count()),
       news_(&news),
       setting_{.fleet = fleet,
-               .crew = &crew,
-               .bulletin = Bulletin(job),
+               .job_workers = &job_workers,
+               .job_update = JobUpdate(job),
                .traits = fleet.host.traits(),
                .in_waves = job.has_waves(),
                .on_status = std::bind_front(&Attempts::NoteStatus, this),
                .on_end = std::bind_front(&Attempts::NoteEnd, this)},
       given_out_{std::vector<bool>(job.slots()), std::vector<bool>(job.cells())} {}
 
-void Attempts::Start(AttemptId id, std::string details, Scheduler::Seat seat) {
+void Attempts::Start(AttemptId id, std::string details, Scheduler::TaskSlot task_slot) {
   const auto [added, is_new] = entries_.try_emplace(id);
   CHECK(is_new);
   Entry& entry = added->second;
-  entry.seat = std::move(seat);
+  entry.task_slot = std::move(task_slot);
   static_cast<AttemptId&>(entry.attempt) = id;
   entry.attempt.places_end = id.range.end;
   entry.attempt.begun = entry.attempt.moved = fleet_.host.Now();
@@ -37,10 +37,13 @@ void Attempts::Start(AttemptId id, std::string details, Scheduler::Seat seat) {
     entry.attempt.extra |= given_out_.at(id.kind).at(unit);
     given_out_.at(id.kind).at(unit) = true;
   }
-  ++(*crew_)[id.worker].tasks.at(id.kind);
+  ++(*job_workers_)[id.worker].tasks.at(id.kind);
   ++counts_.at(id.kind);
-  if (id.kind == pb::TaskId::ORDER) orders_.reset();
-  conversations_.try_emplace(id.worker, setting_, id.worker)
+  if (id.kind == pb::TaskId::ORDER) {
+    orders_.reset();
+    ++orders_begun_;
+  }
+  long_polls_.try_emplace(id.worker, setting_, id.worker)
       .first->second.Add(entry.attempt, std::move(details));
 }
 
@@ -75,8 +78,8 @@ void Attempts::NoteEnd(const Attempt& attempt) {
 
 Attempt Attempts::Remove(AttemptId id) {
   auto entry = entries_.extract(id);
-  conversations_.at(id.worker).Remove(entry.mapped().attempt);
-  --(*crew_)[id.worker].tasks.at(id.kind);
+  long_polls_.at(id.worker).Remove(entry.mapped().attempt);
+  --(*job_workers_)[id.worker].tasks.at(id.kind);
   --counts_.at(id.kind);
   if (id.kind == pb::TaskId::ORDER) orders_.reset();
   return std::move(entry.mapped().attempt);
@@ -90,14 +93,14 @@ void Attempts::Cancel(AttemptId id) {
   pb::CancelTask request;
   request.set_job(job_id_);
   id.WriteTo(*request.mutable_id());
-  fleet_.rpc.Tell(fleet_.roster.Find(id.worker)->peer(), request, kTaskCallPatience);
+  fleet_.rpc.Tell(fleet_.membership.Find(id.worker)->peer(), request, kTaskCallTimeout);
 }
 
 void Attempts::Narrow(AttemptId id, uint32_t end) {
   Attempt& attempt = entries_.at(id).attempt;
   CHECK(id.cells().begin <= end && end < attempt.places_end);
   attempt.places_end = end;
-  conversations_.at(id.worker).Poke();
+  long_polls_.at(id.worker).Poke();
 }
 
 std::optional<Attempt> Attempts::TakeEnded() {
@@ -139,7 +142,7 @@ std::vector<AttemptId> Attempts::Within(TaskKind kind, TaskRange range) const {
 }
 
 void Attempts::AnnounceList() {
-  for (auto& [worker, conversation] : conversations_) conversation.NoteNewList();
+  for (auto& [worker, long_poll] : long_polls_) long_poll.NoteNewList();
 }
 
 }  // namespace eshuf

@@ -12,9 +12,9 @@
 
 #include "cluster/coordinator/documents/fleet.h"
 #include "cluster/coordinator/driver/attempt.h"
-#include "cluster/coordinator/driver/bulletin.h"
-#include "cluster/coordinator/driver/conversation.h"
-#include "cluster/coordinator/driver/crew.h"
+#include "cluster/coordinator/driver/job_update.h"
+#include "cluster/coordinator/driver/job_workers.h"
+#include "cluster/coordinator/driver/long_poll.h"
 #include "cluster/protocol/exchange.pb.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/intervals.h"
@@ -24,10 +24,10 @@ namespace eshuf {
 class Attempts {
  public:
   // `news` is notified whenever an attempt ends, or has got a wave.
-  Attempts(Fleet fleet, Crew& crew, const pb::ExchangeJob& job, Signal& news);
+  Attempts(Fleet fleet, JobWorkers& job_workers, const pb::ExchangeJob& job, Signal& news);
 
   // `details` is a serialized RunTask with what the kind needs beside the id.
-  void Start(AttemptId id, std::string details = "", Scheduler::Seat seat = {});
+  void Start(AttemptId id, std::string details = "", Scheduler::TaskSlot task_slot = {});
   void Cancel(AttemptId id);
 
   // Has an order task give up its places from `end` on. It may deliver them all the same. One
@@ -51,16 +51,18 @@ class Attempts {
   [[nodiscard]] size_t size() const { return entries_.size(); }
   [[nodiscard]] size_t Count(TaskKind kind) const { return counts_.at(kind); }
 
-  // Every call tells the worker. Only one that has an order task is sent the lists.
-  Bulletin& bulletin() { return setting_.bulletin; }
+  [[nodiscard]] uint64_t orders_begun() const { return orders_begun_; }
 
-  // Has the order tasks that may wait for the bulletin's new list called at once.
+  // Every call tells the worker. Only one that has an order task is sent the lists.
+  JobUpdate& job_update() { return setting_.job_update; }
+
+  // Has the order tasks that may wait for the job update's new list called at once.
   void AnnounceList();
 
  private:
   struct Entry {
     Attempt attempt;
-    Scheduler::Seat seat;
+    Scheduler::TaskSlot task_slot;
   };
 
   void NoteStatus(Attempt& attempt, pb::TaskStatus& status);
@@ -69,18 +71,19 @@ class Attempts {
   Attempt Remove(AttemptId id);
 
   Fleet fleet_;
-  Crew* crew_;
+  JobWorkers* job_workers_;
   JobId job_id_;
   uint32_t waves_;
   Signal* news_;
-  Conversation::Setting setting_;
+  LongPoll::Setting setting_;
   ByKind<size_t> counts_{};
+  uint64_t orders_begun_ = 0;
   ByKind<std::vector<bool>> given_out_;  // By slot, and by cell.
   std::deque<AttemptId> ended_;
   std::optional<std::vector<const Attempt*>>
       orders_;  // They are walked far more often than changed.
   std::map<AttemptId, Entry> entries_;
-  std::unordered_map<WorkerId, Conversation> conversations_;
+  std::unordered_map<WorkerId, LongPoll> long_polls_;
 };
 
 }  // namespace eshuf

@@ -12,14 +12,14 @@ void AwaitedBlocks::Put(uint32_t slot, Group& group) const {
   group.waves[WaveOf(waves_, slot)] = 1;
 }
 
-void AwaitedBlocks::Add(uint32_t slot, Plight plight, Instant now) {
+void AwaitedBlocks::Add(uint32_t slot, WaitKey wait_key, Instant now) {
   if (has_[slot]) return;
   has_[slot] = true;
   ++size_;
-  Put(slot, groups_[{std::move(plight), now}]);
+  Put(slot, groups_[{std::move(wait_key), now}]);
 }
 
-void AwaitedBlocks::EraseIf(const std::function<bool(const Plight&)>& is_over) {
+void AwaitedBlocks::EraseIf(const std::function<bool(const WaitKey&)>& is_over) {
   std::erase_if(groups_, [&](const auto& one) {
     const auto& [key, group] = one;
     if (!is_over(key.first)) return false;
@@ -29,11 +29,11 @@ void AwaitedBlocks::EraseIf(const std::function<bool(const Plight&)>& is_over) {
   });
 }
 
-void AwaitedBlocks::Regroup(const std::function<Plight(uint32_t slot)>& plight_of) {
+void AwaitedBlocks::Regroup(const std::function<WaitKey(uint32_t slot)>& wait_key_of) {
   for (const auto& [key, old] : std::exchange(groups_, {})) {
     for (const uint32_t slot : old.slots) {
-      Group& group =
-          groups_.try_emplace({plight_of(slot), key.second}, Group{.wait = old.wait}).first->second;
+      Group& group = groups_.try_emplace({wait_key_of(slot), key.second}, Group{.wait = old.wait})
+                         .first->second;
       group.wait.sought = std::min(group.wait.sought, old.wait.sought);
       Put(slot, group);
     }

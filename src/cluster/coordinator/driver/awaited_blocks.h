@@ -21,13 +21,13 @@ struct BlockWait {
 
 class AwaitedBlocks {
  public:
-  struct Plight {
+  struct WaitKey {
     uint32_t dataset = 0;
     decltype(BlockPlace::holders) holders;
     bool is_doubted = false;  // Its holders must be asked before another try.
 
-    bool operator==(const Plight&) const = default;
-    std::weak_ordering operator<=>(const Plight&) const = default;
+    bool operator==(const WaitKey&) const = default;
+    std::weak_ordering operator<=>(const WaitKey&) const = default;
   };
   struct Group {
     std::vector<uint32_t> slots;
@@ -36,17 +36,17 @@ class AwaitedBlocks {
   };
 
   // Blocks that were missed at different times stay apart, so that each has its own wait.
-  using Groups = std::map<std::pair<Plight, Instant>, Group>;
+  using Groups = std::map<std::pair<WaitKey, Instant>, Group>;
 
   AwaitedBlocks(uint32_t slots, pb::Waves waves) : waves_(std::move(waves)), has_(slots) {}
 
   // Does nothing for one that it has.
-  void Add(uint32_t slot, Plight plight, Instant now);
+  void Add(uint32_t slot, WaitKey wait_key, Instant now);
 
-  void EraseIf(const std::function<bool(const Plight&)>& is_over);
+  void EraseIf(const std::function<bool(const WaitKey&)>& is_over);
 
-  // After plights have changed. The blocks keep their waits.
-  void Regroup(const std::function<Plight(uint32_t slot)>& plight_of);
+  // After wait keys have changed. The blocks keep their waits.
+  void Regroup(const std::function<WaitKey(uint32_t slot)>& wait_key_of);
 
   Groups& groups() { return groups_; }
   [[nodiscard]] size_t size() const { return size_; }

@@ -8,9 +8,9 @@ namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
-using Plight = AwaitedBlocks::Plight;
+using WaitKey = AwaitedBlocks::WaitKey;
 
-Plight HeldBy(uint64_t worker) { return {.holders = {WorkerId(worker)}}; }
+WaitKey HeldBy(uint64_t worker) { return {.holders = {WorkerId(worker)}}; }
 
 AwaitedBlocks InThreeWaves() {
   pb::Waves waves;
@@ -40,7 +40,7 @@ TEST(AwaitedBlocks, ThoseThatTurnUpLeaveTheOthersWaiting) {
   for (const uint32_t slot : {0, 1, 2}) blocks.Add(slot, HeldBy(1), Instant());
   LetPass(blocks, 2s);
   blocks.Regroup([](uint32_t slot) { return HeldBy(slot == 1 ? 2 : 1); });
-  blocks.EraseIf([](const Plight& plight) { return plight == HeldBy(2); });
+  blocks.EraseIf([](const WaitKey& wait_key) { return wait_key == HeldBy(2); });
   EXPECT_EQ(blocks.size(), 2);
   EXPECT_THAT(blocks.WavesAwaitedFor(1s), ElementsAre(1, 0, 1));
   blocks.Add(1, HeldBy(2), Instant() + 2s);

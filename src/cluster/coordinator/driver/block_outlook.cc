@@ -10,18 +10,18 @@ constexpr uint32_t kSlotsInARound = 50'000;
 
 }  // namespace
 
-BlockOutlook::BlockOutlook(const Roster& roster, const Crew& crew, const JobBlocks& slots,
-                           BlockSupply& supply)
-    : roster_(&roster),
-      crew_(&crew),
+BlockOutlook::BlockOutlook(const Membership& membership, const JobWorkers& job_workers,
+                           const JobBlocks& slots, BlockSupply& supply)
+    : membership_(&membership),
+      job_workers_(&job_workers),
       slots_(&slots),
       supply_(&supply),
       within_reach_(WithinReach()) {}
 
 std::vector<WorkerId> BlockOutlook::WithinReach() const {
   std::vector<WorkerId> workers;
-  for (const auto& [id, member] : roster_->members()) {
-    if (crew_->Reachable(id)) workers.push_back(id);
+  for (const auto& [id, member] : membership_->members()) {
+    if (job_workers_->Reachable(id)) workers.push_back(id);
   }
   return workers;
 }
@@ -40,7 +40,7 @@ void BlockOutlook::Watch(SlotRange slots) {
 void BlockOutlook::Ask() {
   for (uint32_t asked = 0; is_looking() && asked < kSlotsInARound; ++asked) {
     const JobBlocks::Home& home = slots_->HomeOf(next_);
-    if (home.bytes == 0 || (home.holds_all && crew_->Reachable(home.worker))) {
+    if (home.bytes == 0 || (home.holds_all && job_workers_->Reachable(home.worker))) {
       next_ = home.slots.end;
       continue;
     }

@@ -7,14 +7,15 @@
 #include <vector>
 
 #include "cluster/coordinator/driver/block_supply.h"
-#include "cluster/coordinator/driver/crew.h"
 #include "cluster/coordinator/driver/job_blocks.h"
+#include "cluster/coordinator/driver/job_workers.h"
 
 namespace eshuf {
 
 class BlockOutlook {
  public:
-  BlockOutlook(const Roster& roster, const Crew& crew, const JobBlocks& slots, BlockSupply& supply);
+  BlockOutlook(const Membership& membership, const JobWorkers& job_workers, const JobBlocks& slots,
+               BlockSupply& supply);
 
   // Whenever a worker's state may have changed.
   void Review();
@@ -30,8 +31,8 @@ class BlockOutlook {
  private:
   [[nodiscard]] std::vector<WorkerId> WithinReach() const;
 
-  const Roster* roster_;
-  const Crew* crew_;
+  const Membership* membership_;
+  const JobWorkers* job_workers_;
   const JobBlocks* slots_;
   BlockSupply* supply_;
   std::vector<WorkerId> within_reach_;

@@ -9,11 +9,11 @@ namespace eshuf {
 
 // How long a block is sought once nothing is left to wait for: if every copy is known to be lost,
 // and if a holder cannot read it or has been drained.
-inline constexpr Duration kLostBlockPatience = 10s;
-inline constexpr Duration kSilentHolderPatience = 90s;
+inline constexpr Duration kLostBlockTimeout = 2 * kCallTimeout;
+inline constexpr Duration kSilentHolderTimeout = 3 * kRestartMax / 2;
 
 // A source that gives no block for so long may hang, and the job need not keep its turn for it.
-inline constexpr Duration kSourcePatience = 30s;
+inline constexpr Duration kSourceTimeout = 2 * kTransferTimeout;
 
 // Of the files or objects from which a dataset was loaded.
 enum class SourceState : uint8_t {

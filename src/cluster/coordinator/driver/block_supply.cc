@@ -12,11 +12,9 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kSearchInterval = 1s;
-constexpr Duration kSearchPauseForEachBlock = 20us;  // Ten times what it costs to seek one.
+constexpr FixedDuration kSearchPauseForEachBlock = 20us;  // Ten times what it costs to seek one.
 
-constexpr Duration kDocumentPatience = 5s;
-static_assert(kDocumentPatience + (2 * kSearchInterval) < kLostBlockPatience);
+static_assert(kCallTimeout + (2 * kSlowPoll) < kLostBlockTimeout);
 
 std::string Describe(BlockState state, uint64_t first_number, const std::string& absent_holders) {
   const std::string records = fmt::format("the records from number {} on", first_number);
@@ -35,7 +33,7 @@ std::string Describe(BlockState state, uint64_t first_number, const std::string&
       return fmt::format(
           "no copy of {} could be read for {} s; see `eshuf health` for failing disks, and add the "
           "dataset again if they do not recover",
-          records, kSilentHolderPatience / 1s);
+          records, kSilentHolderTimeout / 1s);
     case BlockState::kHoldersGivenUp:
       break;
   }
@@ -47,14 +45,15 @@ std::string Describe(BlockState state, uint64_t first_number, const std::string&
 
 }  // namespace
 
-BlockSupply::BlockSupply(Fleet fleet, Crew& crew, JobBlocks& slots, pb::Waves waves,
-                         Rereader reread, DocumentFinder find_document)
+BlockSupply::BlockSupply(Fleet fleet, JobWorkers& job_workers, JobBlocks& slots, pb::Waves waves,
+                         Rereader reread, DocumentFinder find_document, CacheSources caches)
     : fleet_(fleet),
-      crew_(&crew),
+      job_workers_(&job_workers),
       slots_(&slots),
       waves_(std::move(waves)),
-      files_(fleet, crew),
+      files_(fleet, job_workers),
       rereads_(fleet.host, std::move(reread)),
+      copies_(fleet, job_workers, slots, waves_.count() > 0 ? std::move(caches) : CacheSources()),
       find_document_(std::move(find_document)),
       stored_(slots.size(), waves_),
       search_(fleet.host) {}
@@ -67,19 +66,19 @@ std::span<const WorkerId> BlockSupply::ReadersOf(uint32_t slot) {
   } else if (!doubted_.contains(slot)) {
     holders_.clear();
     std::ranges::copy_if(slots_->holders(slot), std::back_inserter(holders_),
-                         std::bind_front(&Crew::Reachable, crew_));
+                         std::bind_front(&JobWorkers::Reachable, job_workers_));
     readers = holders_;
   }
   if (!readers.empty()) return readers;
   if (slots_->in_place(slot)) {
     in_place_lacking_.try_emplace(slots_->dataset(slot), slot);
   } else {
-    stored_.Add(slot, PlightOf(slot), round_ended_);
+    stored_.Add(slot, WaitKeyOf(slot), round_ended_);
   }
   return {};
 }
 
-AwaitedBlocks::Plight BlockSupply::PlightOf(uint32_t slot) const {
+AwaitedBlocks::WaitKey BlockSupply::WaitKeyOf(uint32_t slot) const {
   return {.dataset = slots_->dataset(slot),
           .holders = slots_->holders(slot),
           .is_doubted = doubted_.contains(slot)};
@@ -91,9 +90,10 @@ void BlockSupply::EndRound() {
   files_.EndRound();
   const Instant now = fleet_.host.Now();
   const Duration passed = std::min(now - std::exchange(round_ended_, now), kStatusWait);
-  stored_.EraseIf([this](const AwaitedBlocks::Plight& plight) {
-    return !plight.is_doubted &&
-           std::ranges::any_of(plight.holders, std::bind_front(&Crew::Reachable, crew_));
+  stored_.EraseIf([this](const AwaitedBlocks::WaitKey& wait_key) {
+    return !wait_key.is_doubted &&
+           std::ranges::any_of(wait_key.holders,
+                               std::bind_front(&JobWorkers::Reachable, job_workers_));
   });
   const bool is_as_before = std::exchange(stored_before_, stored_.size()) == stored_.size();
   since_any_came_ = is_as_before ? since_any_came_ + passed : 0s;
@@ -104,7 +104,7 @@ void BlockSupply::EndRound() {
   StartSearch();
   if (stored_.size() == 0 && in_place_lacking_.empty()) return;
 
-  const Absentees absentees(fleet_.roster);
+  const Absentees absentees(fleet_.membership);
   for (auto& [key, group] : stored_.groups())
     Review(group.slots.front(), group.wait, passed, absentees);
   for (const auto [dataset, slot] : std::exchange(in_place_lacking_, {})) {
@@ -145,7 +145,7 @@ void BlockSupply::StartSearch() {
   }
   to_recheck_.clear();
   if (slots.empty()) return;
-  next_search_ = fleet_.host.Now() + kSearchInterval + (kSearchPauseForEachBlock * slots.size());
+  next_search_ = fleet_.host.Now() + kSlowPoll + (kSearchPauseForEachBlock * slots.size());
   search_.Spawn(Search(std::move(slots)));
 }
 
@@ -155,16 +155,17 @@ BlockState BlockSupply::Judge(uint32_t slot, const BlockWait& wait,
     return files_.IsRefused(slots_->dataset(slot)) ? BlockState::kAwaitsHolder
                                                    : BlockState::kSought;
   }
-  const Roster& roster = fleet_.roster;
+  const Membership& membership = fleet_.membership;
   const JobBlocks::Holders holders = slots_->holders(slot);
   const auto has_its_disk = [&](WorkerId holder) {
-    return roster.Find(holder) == nullptr || !roster.Find(holder)->replaced;
+    return membership.Find(holder) == nullptr || !membership.Find(holder)->replaced;
   };
   return JudgeBlock(
       {.source = rereads_.StateOf(slots_->dataset(slot)),
        .holder_is_absent =
            absentees.HasAny(holders) || documents_away_.contains(slots_->dataset(slot)),
-       .holder_is_live = std::ranges::any_of(holders, std::bind_front(&Roster::IsLive, &roster)),
+       .holder_is_live =
+           std::ranges::any_of(holders, std::bind_front(&Membership::IsLive, &membership)),
        .holder_has_its_disk = std::ranges::any_of(holders, has_its_disk),
        .sought = wait.sought,
        .since_any_came = std::min(since_any_came_, rereads_.CallAge(slots_->dataset(slot)))});
@@ -185,10 +186,10 @@ std::string BlockSupply::Explain(uint32_t slot, BlockState state,
 }
 
 bool BlockSupply::IsCutOff(uint32_t slot) const {
-  const std::set<WorkerId>& cut_off = crew_->cut_off();
+  const std::set<WorkerId>& cut_off = job_workers_->cut_off();
   return !cut_off.empty() && !slots_->in_place(slot) &&
          std::ranges::all_of(slots_->holders(slot), [&](WorkerId holder) {
-           return cut_off.contains(holder) || !crew_->Answers(holder);
+           return cut_off.contains(holder) || !job_workers_->Answers(holder);
          });
 }
 
@@ -207,7 +208,7 @@ Task<> BlockSupply::Search(std::vector<uint32_t> slots) {
     }
   }
   for (const auto& [dataset, blocks] : missing) co_await FollowMoves(dataset, slots);
-  stored_.Regroup(std::bind_front(&BlockSupply::PlightOf, this));
+  stored_.Regroup(std::bind_front(&BlockSupply::WaitKeyOf, this));
   for (auto& [dataset, blocks] : missing) {
     if (rereads_.MayAsk(dataset)) co_await AskSource(dataset, std::move(blocks));
   }
@@ -218,18 +219,18 @@ Task<> BlockSupply::Search(std::vector<uint32_t> slots) {
 Task<> BlockSupply::FollowMoves(uint32_t dataset, const std::vector<uint32_t>& slots) {
   if (!find_document_ || rereads_.StateOf(dataset) != SourceState::kNone) co_return;
   auto document =
-      co_await Try(Within(fleet_.host, kDocumentPatience, "the index", find_document_(dataset)));
+      co_await Try(Within(fleet_.host, kCallTimeout, "the index", find_document_(dataset)));
   documents_away_.erase(dataset);
   if (document.Is(ErrorKind::kUnavailable)) documents_away_.insert(dataset);
   if (!document.ok()) co_return;
   for (const uint32_t slot : slots) {
     if (slots_->dataset(slot) != dataset || slots_->in_place(slot)) continue;
-    slots_->AddSilentHolders(fleet_.roster, slot, *document.value());
+    slots_->AddSilentHolders(fleet_.membership, slot, *document.value());
   }
 }
 
 Task<> BlockSupply::AskSource(uint32_t dataset, std::vector<uint32_t> blocks) {
-  BlocksWanted wanted{.places = std::move(blocks), .cut_off = crew_->cut_off()};
+  BlocksWanted wanted{.places = std::move(blocks), .cut_off = job_workers_->cut_off()};
   const auto note_waves = [&](size_t begin, size_t end) {
     for (auto slot = static_cast<uint32_t>(begin); slot < end; ++slot) {
       if (slots_->dataset(slot) != dataset) continue;
@@ -260,17 +261,18 @@ void BlockSupply::NoteEnded(const Attempt& attempt) {
     files_.NoteRead(run);
   } else if (attempt.failure->kind() == ErrorKind::kNotFound) {
     for (uint32_t slot = run.begin; slot < run.end; ++slot) doubted_.insert(slot);
+    copies_.Forget(run);
   } else if (const std::optional<uint32_t> slot = InPlaceSlotThatFailed(attempt);
              slot && attempt.failure->kind() == ErrorKind::kUnavailable) {
     files_.NoteFailure(slots_->dataset(*slot), *slot, attempt.failure->what());
   }
 }
 
-std::optional<pb::AwaitedInput> BlockSupply::AwaitedFor(Duration patience) const {
+std::optional<pb::AwaitedInput> BlockSupply::AwaitedFor(Duration timeout) const {
   if (const std::optional<uint32_t> slot = files_.silent_slot()) {
     return slots_->Awaited(*slot, waiting_for());
   }
-  if (!foremost_ || foremost_->state < BlockState::kAwaitsSource || foremost_->waited < patience) {
+  if (!foremost_ || foremost_->state < BlockState::kAwaitsSource || foremost_->waited < timeout) {
     return std::nullopt;
   }
   pb::AwaitedInput awaited = slots_->Awaited(foremost_->slot, foremost_->what);

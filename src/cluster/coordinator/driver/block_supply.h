@@ -17,10 +17,11 @@
 #include "cluster/coordinator/driver/attempts.h"
 #include "cluster/coordinator/driver/awaited_blocks.h"
 #include "cluster/coordinator/driver/block_state.h"
-#include "cluster/coordinator/driver/crew.h"
 #include "cluster/coordinator/driver/file_readers.h"
 #include "cluster/coordinator/driver/job_blocks.h"
+#include "cluster/coordinator/driver/job_workers.h"
 #include "cluster/coordinator/driver/rereads.h"
+#include "cluster/coordinator/driver/source_copies.h"
 #include "cluster/coordinator/membership/absentees.h"
 #include "cluster/protocol/ids.h"
 
@@ -28,8 +29,10 @@ namespace eshuf {
 
 class BlockSupply {
  public:
-  BlockSupply(Fleet fleet, Crew& crew, JobBlocks& slots, pb::Waves waves, Rereader reread,
-              DocumentFinder find_document = {});
+  BlockSupply(Fleet fleet, JobWorkers& job_workers, JobBlocks& slots, pb::Waves waves,
+              Rereader reread, DocumentFinder find_document = {}, CacheSources caches = {});
+
+  SourceCopies& copies() { return copies_; }
 
   // The holders within reach, or the workers that may see the block's files. Empty if the block is
   // awaited. It lasts until the next call. Throws kInvalid if the files are lost.
@@ -44,8 +47,8 @@ class BlockSupply {
   void Forget(SlotRange slots) { files_.PutOffTrial(slots); }
 
   // One of an in-place block's readers to try although it has no room, or kNobody.
-  WorkerId WitnessAmong(uint32_t slot, std::span<const WorkerId> readers) {
-    return files_.WitnessAmong(slots_->dataset(slot), readers);
+  WorkerId PickProbeAmong(uint32_t slot, std::span<const WorkerId> readers) {
+    return files_.PickProbeAmong(slots_->dataset(slot), readers);
   }
 
   // Throws kNotFound if a stored block is lost for good, kUnavailable if it is given up although a
@@ -72,9 +75,9 @@ class BlockSupply {
   [[nodiscard]] Duration longest_wait() const { return longest_wait_; }
   [[nodiscard]] std::string waiting_for() const;  // For people, or empty.
 
-  // What the job may stand aside for: a block that has been awaited for `patience`, and that it can
+  // What the job may stand aside for: a block that has been awaited for `timeout`, and that it can
   // do nothing to bring back, or an in-place one that fails again and again.
-  [[nodiscard]] std::optional<pb::AwaitedInput> AwaitedFor(Duration patience) const;
+  [[nodiscard]] std::optional<pb::AwaitedInput> AwaitedFor(Duration timeout) const;
 
  private:
   // The awaited block that best says why the job stands still.
@@ -86,7 +89,7 @@ class BlockSupply {
   };
 
   [[nodiscard]] std::optional<uint32_t> InPlaceSlotThatFailed(const Attempt& attempt) const;
-  [[nodiscard]] AwaitedBlocks::Plight PlightOf(uint32_t slot) const;
+  [[nodiscard]] AwaitedBlocks::WaitKey WaitKeyOf(uint32_t slot) const;
   void Review(uint32_t slot, BlockWait& wait, Duration passed, const Absentees& absentees);
   [[nodiscard]] BlockState Judge(uint32_t slot, const BlockWait& wait,
                                  const Absentees& absentees) const;
@@ -99,11 +102,12 @@ class BlockSupply {
   Task<> AskSource(uint32_t dataset, std::vector<uint32_t> blocks);
 
   Fleet fleet_;
-  Crew* crew_;
+  JobWorkers* job_workers_;
   JobBlocks* slots_;
   pb::Waves waves_;
   FileReaders files_;
   Rereads rereads_;
+  SourceCopies copies_;
   DocumentFinder find_document_;
   std::set<uint32_t> documents_away_;  // Datasets whose blocks may have moved anywhere.
 

@@ -3,6 +3,7 @@
 // to blame. It has no clock.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <utility>
@@ -14,20 +15,19 @@ namespace eshuf {
 
 class BrokenLinks {
  public:
-  // A link that is not used cannot show that it is mended, so it is tried again after this long.
-  static constexpr Duration kMemory = 30s;
-
   // For each report of a puller that a source does not answer it. On a busy network single pairs
-  // stall for seconds, so the link is broken only once such reports have gone on for `patience`.
+  // stall for seconds, so the link is broken only once such reports have gone on for `timeout`.
   // Each worker that is already avoided adds to that, so a network that ails all over costs few.
-  void Note(WorkerId puller, WorkerId source, Instant now, Duration patience = 0s);
+  void Note(WorkerId puller, WorkerId source, Instant now, Duration timeout = 0s);
 
   // For a worker that has turned out to be silent itself.
   void Forget(WorkerId worker);
 
   // Few workers, among which is one end of every broken link. Of two that would do, it prefers one
-  // that it has named before, and then a source.
-  const std::set<WorkerId>& ToAvoid(Instant now);
+  // that it has named before, then a slow one, and then a source. A slow link that is overfull can
+  // seem broken, and doing without its worker loses the least.
+  const std::set<WorkerId>& ToAvoid(
+      Instant now, const std::function<bool(WorkerId)>& is_slow = [](WorkerId) { return false; });
 
  private:
   using Link = std::pair<WorkerId, WorkerId>;

@@ -31,13 +31,22 @@ TEST(BrokenLinks, TheChoiceBetweenTwoEndsStays) {
   EXPECT_THAT(AvoidedAfter(kB, kA, links), ElementsAre(kB));
 }
 
+TEST(BrokenLinks, ASlowPullerIsAvoidedRatherThanItsSourceUnlessOthersBlameThatToo) {
+  const auto is_slow = [](WorkerId worker) { return worker == kB; };
+  BrokenLinks links;
+  links.Note(kB, kA, kNow);
+  EXPECT_THAT(links.ToAvoid(kNow, is_slow), ElementsAre(kB));
+  links.Note(kC, kA, kNow);
+  EXPECT_THAT(links.ToAvoid(kNow, is_slow), ElementsAre(kA));
+}
+
 TEST(BrokenLinks, ALinkIsTriedAgainAfterAWhileOrOnceAnEndWasOnlySilent) {
   BrokenLinks links;
   links.Note(kA, kB, kNow);
   links.Forget(kA);
   EXPECT_THAT(links.ToAvoid(kNow), IsEmpty());
   links.Note(kA, kB, kNow);
-  EXPECT_THAT(links.ToAvoid(kNow + BrokenLinks::kMemory + 1s), IsEmpty());
+  EXPECT_THAT(links.ToAvoid(kNow + kFaultMemory + 1s), IsEmpty());
 }
 
 // Reports once a second for so long, and then says whom it would avoid.

@@ -12,16 +12,16 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kIdleMax = 2s;
+constexpr Duration kIdleMax = 2 * kSlowPoll;
 
 // A job names so many of the workers that have less than this share of the median speed.
 constexpr size_t kSlowestNamed = 5;
 constexpr double kSlowShare = 0.8;
 
 // Between these, an exchange waits for its input for as long as it has worked.
-constexpr Duration kInputPatienceMin = 5s;
-constexpr Duration kInputPatienceMax = 90s;
-static_assert(kInputPatienceMin > kRestAfterFailure);
+constexpr Duration kInputTimeoutMin = 2 * kDeadAfter;
+constexpr Duration kInputTimeoutMax = 3 * kRestartMax / 2;
+static_assert(kInputTimeoutMin > kRestAfterFailure);
 
 // A block keeps each record's size, and a segment its number too. A woven one also takes a
 // note of each until it is finished.
@@ -37,15 +37,16 @@ ExchangeDriver::ExchangeDriver(Fleet fleet, Plan& plan, SegmentGoal goal,
     : fleet_(fleet),
       job_(plan.job),
       all_stored_(plan.slots.all_stored()),
-      crew_(fleet, JobId(job_.id()), plan.sizing),
-      attempts_(fleet, crew_, job_, news_),
-      supply_(fleet, crew_, plan.slots, job_.waves(), plan.reread, plan.find_document),
-      runs_(fleet, crew_, attempts_, plan.slots, supply_, job_, plan.sizing),
-      segments_(fleet, crew_, attempts_, plan.sizing, job_, std::move(goal), surveys,
+      job_workers_(fleet, JobId(job_.id()), plan.sizing),
+      attempts_(fleet, job_workers_, job_, news_),
+      supply_(fleet, job_workers_, plan.slots, job_.waves(), plan.reread, plan.find_document,
+              plan.caches),
+      runs_(fleet, job_workers_, attempts_, plan.slots, supply_, job_, plan.sizing),
+      segments_(fleet, job_workers_, attempts_, plan.sizing, job_, std::move(goal), surveys,
                 SegmentBytesForEachCell(plan.slots, job_)),
       // Waits for users' files say little of the workers, and one team's mount must not mark them
       // for all. Nor must a rebuild, whose tasks are too short to compare.
-      stragglers_(fleet, crew_, FirstGuess(plan.sizing),
+      stragglers_(fleet, job_workers_, FirstGuess(plan.sizing),
                   plan.slots.all_stored() && job_.wanted().empty(), job_.has_waves()),
       began_(fleet.host.Now()),
       keep_alive_(fleet.host) {
@@ -55,7 +56,7 @@ ExchangeDriver::ExchangeDriver(Fleet fleet, Plan& plan, SegmentGoal goal,
 }
 
 Task<std::vector<pb::Segment>> ExchangeDriver::Run(ShuffleProgress& progress) {
-  for (TakeNews(); !segments_.complete() || !runs_.witnessed(); TakeNews()) {
+  for (TakeNews(); !segments_.complete() || !runs_.audited(); TakeNews()) {
     const Duration wait = Dispatch();
     Report(progress);
     GiveWayUnlessInputIsNear(progress);
@@ -79,7 +80,7 @@ Duration ExchangeDriver::Dispatch() {
     segments_.Dispatch(runs_.complete());
     return wait;
   }
-  if (crew_.AreAllTooSmall()) {
+  if (job_workers_.AreAllTooSmall()) {
     Release();
     throw Error(ErrorKind::kExhausted, "it was planned for workers with more memory than are left");
   }
@@ -94,7 +95,7 @@ Task<> ExchangeDriver::UntilIncomplete() {
 }
 
 void ExchangeDriver::DropHolder(CellRange range, WorkerId holder) {
-  crew_.NoteFailure(holder, "it does not give a segment that it has made");
+  job_workers_.NoteFailure(holder, "it does not give a segment that it has made");
   segments_.DropHolder(range, holder);
 }
 
@@ -109,12 +110,13 @@ void ExchangeDriver::TakeNews() {
       last_failure_.clear();
     }
     if (attempt->kind == pb::TaskId::PARTITION) {
+      segments_.NoteRunEnded(*attempt);
       runs_.Ended(*attempt);
     } else {
       segments_.Ended(*attempt);
     }
   }
-  if (fleet_.host.Now() - reviewed_ >= ReviewInterval() || crew_.needs_review()) {
+  if (fleet_.host.Now() - reviewed_ >= ReviewInterval() || job_workers_.needs_review()) {
     Review();
   }
 }
@@ -124,13 +126,13 @@ void ExchangeDriver::NoteFailure(const Attempt& attempt, const Error& failure) {
   if (kind == ErrorKind::kConflict) throw Error(failure);
   if (kind == ErrorKind::kInvalid) {
     if (supply_.TryOtherReaders(attempt)) return;
-    if (!crew_.TurnToLargerThan(attempt.worker)) throw Error(failure);
+    if (!job_workers_.TurnToLargerThan(attempt.worker)) throw Error(failure);
   }
   if (kind == ErrorKind::kExhausted) {
-    crew_.room().NoteFull(attempt.worker, failure.what());
+    job_workers_.room().NoteFull(attempt.worker, failure.what());
   } else if (attempt.kind == pb::TaskId::ORDER || kind != ErrorKind::kNotFound) {
     // Otherwise what failed was reading a block from somebody else.
-    crew_.NoteFailure(attempt.worker, failure.what());
+    job_workers_.NoteFailure(attempt.worker, failure.what());
     if (!attempt.unreachable) last_failure_ = failure.what();
   }
 }
@@ -146,30 +148,32 @@ void ExchangeDriver::Review() {
   reviewed_ = fleet_.host.Now();
   pace_due_ = true;
   const std::set<WorkerId> slow = segments_.Measure(!runs_.complete());
-  crew_.set_usual_stall(std::max(segments_.speeds().usual_stall(), stragglers_.usual_stall()));
-  crew_.Review(stragglers_.Find(attempts_.UnderWay(), slow, segments_.time_left()));
+  job_workers_.set_usual_stall(
+      std::max(segments_.speeds().usual_stall(), stragglers_.usual_stall()));
+  job_workers_.Review(
+      stragglers_.Find(attempts_.UnderWay(), slow, segments_.speeds(), segments_.time_left()));
   runs_.Review();
   segments_.Review();
   // Order tasks must not keep other jobs out while a block is out of reach, or its run has no room.
   if ((!waves_ && supply_.longest_wait() > kRestAfterFailure) || runs_.lacks_room())
     segments_.RecallAll();
   // One team's slow mount must not keep the turn from others.
-  if (waves_) waves_->Review(all_stored_ ? crew_.slack() : fleet_.slack());
+  if (waves_) waves_->Review(all_stored_ ? job_workers_.slack() : fleet_.slack());
   if (attempts_.size() > 0) last_busy_ = reviewed_;
-  const double fraction =
+  fraction_ =
       waves_ ? segments_.fraction() : (0.15 * runs_.fraction()) + (0.85 * segments_.fraction());
-  if (fraction > best_fraction_) moved_ = reviewed_;
-  best_fraction_ = std::max(best_fraction_, fraction);
+  if (fraction_ > best_fraction_) moved_ = reviewed_;
+  best_fraction_ = std::max(best_fraction_, fraction_);
   ReviewRoom();
 }
 
 void ExchangeDriver::ReviewRoom() {
-  const bool all_late = crew_.room().refusing() &&
+  const bool all_late = job_workers_.room().refusing() &&
                         std::ranges::all_of(attempts_.UnderWay(), [this](const Attempt* attempt) {
-                          return crew_.IsLate(attempt->worker);
+                          return job_workers_.IsLate(attempt->worker);
                         });
   try {
-    crew_.room().Review(best_fraction_, all_late && supply_.waiting_for().empty());
+    job_workers_.room().Review(best_fraction_, all_late && supply_.waiting_for().empty());
   } catch (const Error&) {
     Release();
     throw;
@@ -178,9 +182,9 @@ void ExchangeDriver::ReviewRoom() {
 
 // It holds a turn and disk space, which others could use meanwhile.
 void ExchangeDriver::GiveWayUnlessInputIsNear(ShuffleProgress& progress) {
-  const Duration patience = std::min(kInputPatienceMin + (moved_ - began_), kInputPatienceMax);
-  if (reviewed_ - moved_ < patience) return;
-  progress.awaited = supply_.AwaitedFor(patience);
+  const Duration timeout = std::min(kInputTimeoutMin + (moved_ - began_), kInputTimeoutMax);
+  if (reviewed_ - moved_ < timeout) return;
+  progress.awaited = supply_.AwaitedFor(timeout);
   if (!progress.awaited) return;
   Release();
   throw Error(ErrorKind::kUnavailable, "waited in vain for {}", progress.awaited->what());
@@ -194,9 +198,9 @@ std::optional<pb::ExchangePace> ExchangeDriver::MeasuredPace() {
   pace.set_rate(cell_bytes * speeds.rate());
   pace.set_median_speed(cell_bytes * speeds.median());
   std::multimap<double, const Member*> slow;
-  for (const auto& [id, member] : fleet_.roster.members()) {
-    if (!member.live || !crew_.TookPart(id)) continue;
-    const double speed = speeds.stalled().contains(id) ? 0 : cell_bytes * speeds.Of(id).speed;
+  for (const auto& [id, member] : fleet_.membership.members()) {
+    if (!member.live || !job_workers_.TookPart(id)) continue;
+    const double speed = speeds.stalled().contains(id) ? 0 : cell_bytes * speeds.Of(id).capacity;
     pace.set_capacity(pace.capacity() + speed);
     if (speed < kSlowShare * pace.median_speed()) slow.emplace(speed, &member);
   }
@@ -209,14 +213,15 @@ std::optional<pb::ExchangePace> ExchangeDriver::MeasuredPace() {
 }
 
 void ExchangeDriver::Report(ShuffleProgress& progress) {
-  progress.Enter(runs_.ever_pullable() ? "exchanging" : "partitioning", fleet_.host.Now());
-  progress.fraction = best_fraction_;
+  const char* const phase = runs_.ever_pullable() ? "exchanging" : "partitioning";
+  progress.Enter(waves_ && waves_->waits_in_line() ? "waiting" : phase, fleet_.host.Now());
+  progress.fraction = fraction_;
   if (std::exchange(pace_due_, false)) progress.pace = MeasuredPace();
   progress.waiting_for = supply_.waiting_for();
   if (progress.waiting_for.empty() && waves_ && !waves_->has_turn() && runs_.complete()) {
     progress.waiting_for = "the large jobs before it";
   }
-  if (crew_.room().lacking()) progress.waiting_for = "disk space on the workers";
+  if (job_workers_.room().lacking()) progress.waiting_for = "disk space on the workers";
   if (progress.waiting_for.empty() && reviewed_ - last_busy_ > kIdleMax) {
     progress.waiting_for = last_failure_.empty() ? "enough workers to answer" : last_failure_;
   }
@@ -244,13 +249,13 @@ void ExchangeDriver::TellAll(bool release) {
   pb::KeepJob request;
   request.set_job(job_.id());
   request.set_release(release);
-  for (const auto& [id, member] : fleet_.roster.members()) {
-    const WorkerState* const state = crew_.Find(id);
+  for (const auto& [id, member] : fleet_.membership.members()) {
+    const WorkerState* const state = job_workers_.Find(id);
     const bool has_runs = state != nullptr && state->given_runs;
     // Each question about a task keeps the job alive too.
     if (!release && state != nullptr && state->tasks != ByKind<uint32_t>{}) continue;
-    if ((has_runs || crew_.TookPart(id)) && crew_.Reachable(id))
-      fleet_.rpc.Tell(member.peer(), request, kTaskCallPatience);
+    if ((has_runs || job_workers_.TookPart(id)) && job_workers_.Reachable(id))
+      fleet_.rpc.Tell(member.peer(), request, kTaskCallTimeout);
   }
 }
 

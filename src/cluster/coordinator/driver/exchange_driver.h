@@ -10,7 +10,7 @@
 
 #include "cluster/coordinator/driver/attempts.h"
 #include "cluster/coordinator/driver/block_supply.h"
-#include "cluster/coordinator/driver/crew.h"
+#include "cluster/coordinator/driver/job_workers.h"
 #include "cluster/coordinator/driver/plan.h"
 #include "cluster/coordinator/driver/run_planner.h"
 #include "cluster/coordinator/driver/segment_planner.h"
@@ -34,7 +34,7 @@ class ExchangeDriver {
   // Returns once the holder of one of those segments has fallen silent.
   Task<> UntilIncomplete();
 
-  [[nodiscard]] Duration slack() const { return crew_.slack(); }
+  [[nodiscard]] Duration slack() const { return job_workers_.slack(); }
 
   // For a copy that has been made of a segment. A segment with a holder left is not made again.
   void AddHolder(const pb::Segment& segment, WorkerId holder) {
@@ -42,7 +42,8 @@ class ExchangeDriver {
   }
 
   [[nodiscard]] bool HasTasksOn(WorkerId worker) const {
-    return crew_.Find(worker) != nullptr && crew_.Find(worker)->tasks != ByKind<uint32_t>{};
+    return job_workers_.Find(worker) != nullptr &&
+           job_workers_.Find(worker)->tasks != ByKind<uint32_t>{};
   }
 
   // For a holder that turns out not to give its segment.
@@ -71,7 +72,7 @@ class ExchangeDriver {
   pb::ExchangeJob job_;
   bool all_stored_;
   Signal news_;
-  Crew crew_;
+  JobWorkers job_workers_;
   Attempts attempts_;
   BlockSupply supply_;
   RunPlanner runs_;
@@ -83,6 +84,7 @@ class ExchangeDriver {
   Instant began_;
   Instant moved_ = began_;
   Instant last_busy_ = began_;
+  double fraction_ = 0;  // It falls when work is lost.
   double best_fraction_ = 0;
   bool pace_due_ = false;
   std::string last_failure_;  // Of a task, if none has succeeded since.

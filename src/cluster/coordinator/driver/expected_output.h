@@ -1,7 +1,7 @@
 // What the segments must add up to before they may be committed.
 //
 // For a dataset that is taken whole, once or several times, that follows from the digests of its
-// load. For any other, the workers report it block by block; see BlockWitness.
+// load. For any other, the workers report it block by block; see BlockAuditor.
 #pragma once
 
 #include <cstddef>

@@ -20,7 +20,7 @@ void FileReaders::NoteRefusal(uint32_t dataset, uint32_t slot, WorkerId worker, 
   refusals.slot = slot;
   refusals.why = std::move(why);
   if (!refusals.workers.insert(worker).second) return;
-  fleet_.host.Log("files_refused", "by {}: {}", fleet_.roster.Find(worker)->heartbeat.name(),
+  fleet_.host.Log("files_refused", "by {}: {}", fleet_.membership.Find(worker)->heartbeat.name(),
                   refusals.why);
 }
 
@@ -48,11 +48,11 @@ void FileReaders::PutOffTrial(SlotRange slots) {
   }
 }
 
-// Late workers, small ones and those without a seat are tried last.
+// Late workers, small ones and those that the job has not selected are tried last.
 std::vector<const Member*> FileReaders::Untried(const Refusals& refusals) const {
   const auto has_refused = [&](const Member* one) { return refusals.workers.contains(one->id()); };
-  std::vector<const Member*> workers = crew_->Eligible();
-  if (std::ranges::all_of(workers, has_refused)) workers = fleet_.roster.Usable();
+  std::vector<const Member*> workers = job_workers_->Eligible();
+  if (std::ranges::all_of(workers, has_refused)) workers = fleet_.membership.Usable();
   std::erase_if(workers, has_refused);
   return workers;
 }
@@ -60,19 +60,19 @@ std::vector<const Member*> FileReaders::Untried(const Refusals& refusals) const 
 // Their names.
 std::string FileReaders::UntriedAbsentees(const Refusals& refusals) const {
   std::vector<WorkerId> untried;
-  for (const auto& [name, member] : fleet_.roster.ByName()) {
+  for (const auto& [name, member] : fleet_.membership.ByName()) {
     if (!refusals.workers.contains(member->id())) untried.push_back(member->id());
   }
-  return Absentees(fleet_.roster, Absentees::WantedFor::kTasks).Names(untried);
+  return Absentees(fleet_.membership, Absentees::WantedFor::kTasks).Names(untried);
 }
 
 std::span<const WorkerId> FileReaders::Of(uint32_t dataset, uint32_t slot) {
   const auto [readers, is_new] = readers_.try_emplace(dataset);
   if (!is_new) return readers->second;
-  std::vector<const Member*> workers = crew_->Eligible();
+  std::vector<const Member*> workers = job_workers_->Eligible();
   if (IsRefused(dataset)) {
     Refusals& refusals = refusals_.at(dataset);
-    if (Untried(refusals).empty() && !fleet_.roster.HasUnheard() &&
+    if (Untried(refusals).empty() && !fleet_.membership.HasUnheard() &&
         UntriedAbsentees(refusals).empty() && !refusals.workers.empty()) {
       if (refusals.on_trial) throw Error(ErrorKind::kInvalid, "{}", refusals.why);
       refusals = {.why = refusals.why, .slot = refusals.slot.value_or(slot), .on_trial = true};
@@ -80,7 +80,7 @@ std::span<const WorkerId> FileReaders::Of(uint32_t dataset, uint32_t slot) {
     workers = Untried(refusals);
   }
   for (const Member* worker : workers) {
-    if (crew_->Reachable(worker->id())) readers->second.push_back(worker->id());
+    if (job_workers_->Reachable(worker->id())) readers->second.push_back(worker->id());
   }
   return readers->second;
 }
@@ -90,11 +90,11 @@ bool FileReaders::AwaitsTrial(uint32_t dataset, uint32_t slot) const {
   return found != refusals_.end() && found->second.on_trial && found->second.slot != slot;
 }
 
-WorkerId FileReaders::WitnessAmong(uint32_t dataset, std::span<const WorkerId> readers) {
+WorkerId FileReaders::PickProbeAmong(uint32_t dataset, std::span<const WorkerId> readers) {
   const auto found = refusals_.find(dataset);
   if (found == refusals_.end()) return kNobody;
   for (const WorkerId reader : readers) {
-    if (found->second.witnesses.try_emplace(reader, round_).first->second == round_) return reader;
+    if (found->second.probes.try_emplace(reader, round_).first->second == round_) return reader;
   }
   return kNobody;
 }

@@ -13,7 +13,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/coordinator/driver/crew.h"
+#include "cluster/coordinator/driver/job_workers.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/intervals.h"
 
@@ -24,7 +24,7 @@ inline constexpr WorkerId kNobody(0);
 // A dataset is given by its place in the job.
 class FileReaders {
  public:
-  FileReaders(Fleet fleet, Crew& crew) : fleet_(fleet), crew_(&crew) {}
+  FileReaders(Fleet fleet, JobWorkers& job_workers) : fleet_(fleet), job_workers_(&job_workers) {}
 
   // For a file that is missing or changed, and for one that hangs or gives an I/O error.
   void NoteRefusal(uint32_t dataset, uint32_t slot, WorkerId worker, std::string why);
@@ -42,7 +42,7 @@ class FileReaders {
 
   // One of `readers`, none of which has room, to try all the same, or kNobody. It reads before it
   // writes, so it can still refuse. Each is named in only one round.
-  WorkerId WitnessAmong(uint32_t dataset, std::span<const WorkerId> readers);
+  WorkerId PickProbeAmong(uint32_t dataset, std::span<const WorkerId> readers);
   void EndRound();
 
   [[nodiscard]] bool AwaitsTrial(uint32_t dataset, uint32_t slot) const;  // Of another block.
@@ -60,14 +60,14 @@ class FileReaders {
     std::string why;
     std::optional<uint32_t> slot;  // The last that was refused, unless it has been read since.
     bool on_trial = false;
-    std::map<WorkerId, uint64_t> witnesses;  // With the round in which each was tried.
+    std::map<WorkerId, uint64_t> probes;  // With the round in which each was tried.
   };
 
   [[nodiscard]] std::vector<const Member*> Untried(const Refusals& refusals) const;
   [[nodiscard]] std::string UntriedAbsentees(const Refusals& refusals) const;
 
   Fleet fleet_;
-  Crew* crew_;
+  JobWorkers* job_workers_;
   std::map<uint32_t, Refusals> refusals_;
   std::map<uint32_t, std::vector<WorkerId>> readers_;  // By dataset, in this round.
   uint64_t round_ = 0;

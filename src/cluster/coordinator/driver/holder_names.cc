@@ -11,9 +11,9 @@
 
 namespace eshuf {
 
-HolderNames::Name HolderNames::NameOf(const Roster& roster, WorkerId worker) {
+HolderNames::Name HolderNames::NameOf(const Membership& membership, WorkerId worker) {
   const auto [entry, is_new] = names_.try_emplace(worker);
-  const Member* const member = is_new ? roster.Find(worker) : nullptr;
+  const Member* const member = is_new ? membership.Find(worker) : nullptr;
   if (member == nullptr || member->replaced) return entry->second;
   const size_t begin = fields_.size();
   AppendField(fields_, pb::BlockSource::kHoldersFieldNumber, member->peer().SerializeAsString());
@@ -24,19 +24,20 @@ HolderNames::Name HolderNames::NameOf(const Roster& roster, WorkerId worker) {
                           .late = member->late()};
 }
 
-void HolderNames::Append(const Roster& roster, std::span<const WorkerId> holders, WorkerId reader,
-                         std::string& source) {
-  if (std::exchange(generation_, roster.usable_generation()) != roster.usable_generation()) {
+void HolderNames::Append(const Membership& membership, std::span<const WorkerId> holders,
+                         WorkerId reader, std::string& source) {
+  if (std::exchange(generation_, membership.usable_generation()) !=
+      membership.usable_generation()) {
     names_.clear();
     fields_.clear();
   }
-  const auto cost = [host = NameOf(roster, reader).host](const Name& holder) {
+  const auto cost = [host = NameOf(membership, reader).host](const Name& holder) {
     return std::tuple(holder.host != host, holder.silent, holder.late);
   };
   boost::container::small_vector<Name, 4> others;
   bool any_is_heard = false;
   for (const WorkerId holder : holders) {
-    const Name name = NameOf(roster, holder);
+    const Name name = NameOf(membership, holder);
     any_is_heard |= name.size > 0 && !name.silent;
     if (holder == reader) continue;
     others.insert(std::ranges::upper_bound(others, cost(name), {}, cost), name);

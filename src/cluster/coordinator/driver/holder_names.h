@@ -1,5 +1,6 @@
 // Names a block's holders to the worker that reads it, the nearest first. That is done millions of
-// times for a job, so what it needs of the roster is kept close together, and already serialized.
+// times for a job, so what it needs of the membership is kept close together, and already
+// serialized.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -7,7 +8,7 @@
 #include <span>
 #include <string>
 
-#include "cluster/coordinator/membership/roster.h"
+#include "cluster/coordinator/membership/membership.h"
 #include "cluster/protocol/ids.h"
 
 namespace eshuf {
@@ -17,7 +18,7 @@ class HolderNames {
   // Adds the reader's fellow holders to a serialized pb::BlockSource, but silent ones only if none
   // is heard. A block that the others lack has moved, and a search finds it long before a call to a
   // vanished machine ends. That call would hold up all of the reader's runs.
-  void Append(const Roster& roster, std::span<const WorkerId> holders, WorkerId reader,
+  void Append(const Membership& membership, std::span<const WorkerId> holders, WorkerId reader,
               std::string& source);
 
  private:
@@ -29,7 +30,7 @@ class HolderNames {
     bool late = false;
   };
 
-  Name NameOf(const Roster& roster, WorkerId worker);
+  Name NameOf(const Membership& membership, WorkerId worker);
 
   boost::unordered_flat_map<uint64_t, Name> names_;
   std::string fields_;

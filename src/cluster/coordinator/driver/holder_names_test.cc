@@ -21,17 +21,17 @@ constexpr WorkerId kSilent{3};
 
 TEST(HolderNames, NameASilentHolderOnlyIfNoneIsHeard) {
   TestFleet cluster;
-  cluster.serving.Spawn(cluster.roster.Run());
+  cluster.serving.Spawn(cluster.membership.Run());
   cluster.AddWorker(kSilent);
-  const Roster& roster = cluster.roster;
-  while (roster.IsLive(kSilent) || !roster.IsLive(kReader) || !roster.IsLive(kHeard)) {
+  const Membership& membership = cluster.membership;
+  while (membership.IsLive(kSilent) || !membership.IsLive(kReader) || !membership.IsLive(kHeard)) {
     cluster.host->Run(cluster.host->Sleep(kReviewInterval));
     for (const WorkerId worker : {kReader, kHeard}) cluster.AddWorker(worker);
   }
   HolderNames names;
   const auto named = [&](const std::vector<WorkerId>& holders) {
     std::string bytes;
-    names.Append(roster, holders, kReader, bytes);
+    names.Append(membership, holders, kReader, bytes);
     pb::BlockSource source;
     EXPECT_TRUE(source.ParseFromString(bytes));
     std::vector<WorkerId> ids;

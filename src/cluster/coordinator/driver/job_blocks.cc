@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "cluster/coordinator/documents/steps.h"
+#include "cluster/coordinator/membership/absentees.h"
 #include "cluster/coordinator/replicas/seek_each.h"
 #include "cluster/protocol/coding.h"
 #include "cluster/protocol/digests.h"
@@ -210,18 +211,18 @@ std::string_view JobBlocks::DictionaryToSend(uint32_t slot) const {
   return found == dictionaries_.end() ? std::string_view() : found->second;
 }
 
-void JobBlocks::AskForWitnesses(std::vector<std::string> names) {
+void JobBlocks::AskForAudits(std::vector<std::string> names) {
   if (mix_.sources().empty()) return;
   names_ = std::move(names);
   for (size_t dataset = 0; dataset < datasets_.size(); ++dataset) {
-    witnessed_[dataset] = !IsTakenWhole(mix_, dataset);
-    if (witnessed_[dataset]) reports_missing_ += slot_counts_[dataset];
+    audited_[dataset] = !IsTakenWhole(mix_, dataset);
+    if (audited_[dataset]) reports_missing_ += slot_counts_[dataset];
   }
 }
 
 bool JobBlocks::LacksReports(SlotRange range) const {
-  const auto lacks = [&](const Slot& slot) { return witnessed_[slot.dataset] && !slot.reported; };
-  return !witnessed() &&
+  const auto lacks = [&](const Slot& slot) { return audited_[slot.dataset] && !slot.reported; };
+  return !audited() &&
          std::ranges::any_of(std::span(slots_).subspan(range.begin, range.size()), lacks);
 }
 
@@ -231,7 +232,7 @@ bool JobBlocks::NoteAppearances(SlotRange range, const pb::TaskStatus& status) {
   int next = 0;
   for (uint32_t place = range.begin; place < range.end; ++place) {
     Slot& slot = slots_[place];
-    if (!witnessed_[slot.dataset]) continue;
+    if (!audited_[slot.dataset]) continue;
     if (next == status.appearances_size()) {
       throw Error(ErrorKind::kInvalid, "a worker's eshuf is too old for mixtures");
     }
@@ -291,13 +292,13 @@ void JobBlocks::DescribeMixed(uint32_t slot, pb::BlockSource& source) const {
   *mixed.mutable_stops() = mix_.sources(static_cast<int>(dataset)).stops();
 }
 
-std::string JobBlocks::Describe(const Roster& roster, SlotRange range, WorkerId reader) {
+std::string JobBlocks::Describe(const Membership& membership, SlotRange range, WorkerId reader) {
   constexpr size_t kUsualBlockBytes = 256;
   std::string request;
   request.reserve(range.size() * kUsualBlockBytes);
   std::string block;
   std::set<const char*> dictionaries_sent;
-  // A witness reads all of a block, so a run that is made again has none.
+  // An auditor reads all of a block, so a run that is made again has none.
   const bool lacks_reports = LacksReports(range);
   for (uint32_t slot = range.begin; slot < range.end; ++slot) {
     datasets_[dataset(slot)]->Prefetch(index(slot));
@@ -309,12 +310,12 @@ std::string JobBlocks::Describe(const Roster& roster, SlotRange range, WorkerId 
     described_.set_first_number(slots_[slot].first_number);
     if (!mix_.sources().empty()) {
       DescribeMixed(slot, described_);
-      described_.mutable_mixed()->set_witnessed(lacks_reports && witnessed_[dataset(slot)]);
+      described_.mutable_mixed()->set_audited(lacks_reports && audited_[dataset(slot)]);
     }
     described_.clear_format();
     if (in_place(slot)) *described_.mutable_format() = blocks.rest().format();
     described_.SerializeToString(&block);
-    holder_names_.Append(roster, holders(slot), reader, block);
+    holder_names_.Append(membership, holders(slot), reader, block);
     AppendField(request, pb::RunTask::kBlocksFieldNumber, block);
     const std::string_view dictionary = DictionaryToSend(slot);
     if (!dictionary.empty() && dictionaries_sent.insert(dictionary.data()).second) {
@@ -370,16 +371,17 @@ Task<std::vector<uint32_t>> JobBlocks::Rediscover(Fleet fleet, const std::vector
   co_return readable;
 }
 
-void JobBlocks::AddSilentHolders(const Roster& roster, uint32_t slot, const PackedDataset& later) {
+void JobBlocks::AddSilentHolders(const Membership& membership, uint32_t slot,
+                                 const PackedDataset& later) {
   if (index(slot) >= later.size()) return;
   pb::Blob listed;
   later.Read(index(slot), listed);
   if (MarkOf(listed) != MarkOf(BlobOf(slot))) return;
   Holders known = holders(slot);
   for (const WorkerId id : HoldersOf(listed)) {
-    const Member* const member = roster.Find(id);
-    const bool answers =
-        member != nullptr && member->reach == Reach::kAnswers && !member->disk_fails();
+    const Member* const member = membership.Find(id);
+    const bool answers = member != nullptr && member->reach == Reach::kAnswers &&
+                         !member->disk_fails() && DroppedDisks(*member) == 0;
     if (!answers && std::ranges::count(known, id) == 0) known.push_back(id);
   }
   if (known != holders(slot)) rediscovered_[FirstOfItsBlock(slot)] = std::move(known);

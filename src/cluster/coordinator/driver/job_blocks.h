@@ -61,6 +61,10 @@ class JobBlocks {
   [[nodiscard]] uint64_t bytes() const { return bytes_; }
   [[nodiscard]] uint64_t stored_bytes() const { return stored_bytes_; }
 
+  [[nodiscard]] uint64_t blob_bytes(uint32_t slot) const {
+    return datasets_[dataset(slot)]->facts(index(slot)).blob_bytes;
+  }
+
   // What it takes of a worker's heap to be told of the block, but for the list of its files.
   [[nodiscard]] uint64_t listing_bytes(uint32_t slot) const;
 
@@ -80,21 +84,21 @@ class JobBlocks {
   [[nodiscard]] pb::AwaitedInput Awaited(uint32_t slot, const std::string& what) const;
 
   // A serialized RunTask for `reader`, with just the blocks of `range`.
-  std::string Describe(const Roster& roster, SlotRange range, WorkerId reader);
+  std::string Describe(const Membership& membership, SlotRange range, WorkerId reader);
 
   // Has Describe ask for the reports that `expected` lacks. A rebuild needs none. `names` are those
   // of the datasets.
-  void AskForWitnesses(std::vector<std::string> names);
+  void AskForAudits(std::vector<std::string> names);
 
   // Whether no report is missing.
-  [[nodiscard]] bool witnessed() const { return reports_missing_ == 0; }
+  [[nodiscard]] bool audited() const { return reports_missing_ == 0; }
 
   // For a partition task that has made the run of `range`. Throws kInvalid if it has found a record
   // without the holdout's key. False if an earlier driver had started it, and had needed no
   // reports.
   bool NoteAppearances(SlotRange range, const pb::TaskStatus& status);
 
-  // Once the slots are witnessed.
+  // Once the slots are audited.
   [[nodiscard]] const ExpectedOutput& expected() const { return expected_; }
 
   // Asks every live worker which of these blocks it holds now: copies get lost, and restored.
@@ -102,7 +106,7 @@ class JobBlocks {
   Task<std::vector<uint32_t>> Rediscover(Fleet fleet, const std::vector<uint32_t>& slots);
 
   // Those that a later document of the block's dataset lists, and that do not say what they hold.
-  void AddSilentHolders(const Roster& roster, uint32_t slot, const PackedDataset& later);
+  void AddSilentHolders(const Membership& membership, uint32_t slot, const PackedDataset& later);
 
  private:
   // What planning reads of every block, several times. A job can have tens of millions.
@@ -119,7 +123,7 @@ class JobBlocks {
   using HomePlaces = boost::unordered_flat_map<uint64_t, uint32_t>;  // In `homes_`, by worker.
 
   JobBlocks(std::vector<std::shared_ptr<const PackedDataset>> datasets, pb::Mixture mix)
-      : datasets_(std::move(datasets)), mix_(std::move(mix)), witnessed_(datasets_.size()) {}
+      : datasets_(std::move(datasets)), mix_(std::move(mix)), audited_(datasets_.size()) {}
 
   void SizeCells(uint32_t cells);
   [[nodiscard]] uint64_t AppearancesInASlot(uint32_t dataset, uint32_t index) const;  // At most.
@@ -137,7 +141,7 @@ class JobBlocks {
   void DescribeMixed(uint32_t slot, pb::BlockSource& source) const;
 
   std::vector<std::shared_ptr<const PackedDataset>> datasets_;
-  std::vector<std::string> names_;                     // By dataset, once witnesses are asked for.
+  std::vector<std::string> names_;                     // By dataset, once auditors are asked for.
   std::map<uint64_t, std::string_view> dictionaries_;  // By id. Workers need them to read keys.
   std::vector<uint64_t> format_bytes_;                 // By dataset.
   std::vector<uint32_t> slot_counts_;                  // By dataset.
@@ -145,7 +149,7 @@ class JobBlocks {
   std::vector<Slot> slots_;
   std::vector<Home> homes_;
   pb::Mixture mix_;
-  std::vector<bool> witnessed_;      // By dataset: tasks report the appearances of its blocks.
+  std::vector<bool> audited_;        // By dataset: tasks report the appearances of its blocks.
   std::vector<NumberSet> excluded_;  // By dataset.
   std::vector<uint64_t> first_numbers_{0};  // Of each dataset.
   BlockSizes sizes_;

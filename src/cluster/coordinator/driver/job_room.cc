@@ -4,17 +4,18 @@
 #include <utility>
 
 #include "cluster/coordinator/membership/absence_timing.h"
+#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
 
 // Longer than it takes for room that was freed to be heard of, and for a full disk to be retried.
-constexpr Duration kPatienceMin = 3s;
+constexpr Duration kTimeoutMin = 6 * kHeartbeatInterval;
 
 }  // namespace
 
 bool JobRoom::Has(WorkerId worker, uint64_t bytes) {
-  const bool has = fleet_.roster.disks().HasRoom(worker, bytes, DiskUse::kWork);
+  const bool has = fleet_.membership.disks().HasRoom(worker, bytes, DiskUse::kWork);
   if (has) return true;
   refused_ = fleet_.host.Now();
   refusers_.insert(worker);
@@ -22,8 +23,8 @@ bool JobRoom::Has(WorkerId worker, uint64_t bytes) {
 }
 
 void JobRoom::NoteFull(WorkerId worker, std::string_view why) {
-  fleet_.roster.disks().NoteFull(worker);
-  cause_ = fmt::format("{}: {}", fleet_.roster.Find(worker)->heartbeat.name(), why);
+  fleet_.membership.disks().NoteFull(worker);
+  cause_ = fmt::format("{}: {}", fleet_.membership.Find(worker)->heartbeat.name(), why);
   fleet_.host.Log("disk_full", "{}", cause_);
 }
 
@@ -38,8 +39,8 @@ void JobRoom::Review(double fraction, bool idle) {
   } else if (idle && refused) {
     starved_ += now - before;
   }
-  if (starved_ > std::min(kPatienceMin + (moved_ - began_), kRoomPatience)) {
-    throw Error(ErrorKind::kExhausted, "the workers' disks are too full for this job ({})", cause_);
+  if (starved_ > std::min(kTimeoutMin + (moved_ - began_), kRoomTimeout)) {
+    throw Error(codes::kNoRoom, "the workers' disks are too full for this job ({})", cause_);
   }
 }
 

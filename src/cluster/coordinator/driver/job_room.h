@@ -26,7 +26,7 @@ class JobRoom {
   [[nodiscard]] bool Has(WorkerId worker, uint64_t bytes);
 
   // For a task that is given to the worker, and will write that much.
-  void Take(WorkerId worker, uint64_t bytes) { fleet_.roster.disks().Charge(worker, bytes); }
+  void Take(WorkerId worker, uint64_t bytes) { fleet_.membership.disks().Charge(worker, bytes); }
 
   // For a task that failed with kExhausted. Its worker still serves what it holds.
   void NoteFull(WorkerId worker, std::string_view why);

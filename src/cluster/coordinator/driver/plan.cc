@@ -16,20 +16,22 @@ namespace eshuf {
 pb::Format JoinedFormat(const ShuffleSpec& spec) {
   pb::Format format = spec.datasets.at(0)->rest().format();
   for (const auto& dataset : spec.datasets) format = JoinFormats(format, dataset->rest().format());
+  format.clear_selections();
   return format;
 }
 
 Task<Plan> MakePlan(Fleet fleet, const ShuffleSpec& spec, ShuffleProgress& progress) {
   JobBlocks slots =
       co_await JobBlocks::Of(fleet.host, spec.datasets, spec.mix, spec.long_lists, spec.cells);
-  while (fleet.roster.Usable().empty()) {
+  while (fleet.membership.Usable().empty()) {
     progress.waiting_for = "a live worker";
-    co_await fleet.roster.changed().Wait();
+    co_await fleet.membership.changed().Wait();
   }
   Plan plan{.slots = std::move(slots),
             .coding = JobCoding(spec.datasets, spec.mix),
             .reread = spec.reread,
             .find_document = spec.find_document,
+            .caches = spec.caches,
             .for_export = spec.for_export};
   const bool mixes = !spec.mix.sources().empty();
   const pb::Amount& input = plan.slots.input();
@@ -37,10 +39,10 @@ Task<Plan> MakePlan(Fleet fleet, const ShuffleSpec& spec, ShuffleProgress& progr
       mixes ? spec.records.value_or(MixedRecordsMax(spec.mix)) : input.records();
   uint64_t bytes = mixes ? plan.slots.likely_output().bytes() : input.bytes();
   if (spec.records) bytes = records * DivideUp(input.bytes(), input.records());
-  plan.sizing = SizeJob(fleet.roster, records, bytes, spec.crowded);
+  plan.sizing = SizeJob(fleet.membership, records, bytes, spec.crowded);
   if (bytes < input.bytes()) {
     // A small sample of a large dataset is a long scan.
-    const Sizing scan = SizeJob(fleet.roster, input.records(), input.bytes(), spec.crowded);
+    const Sizing scan = SizeJob(fleet.membership, input.records(), input.bytes(), spec.crowded);
     plan.sizing.share_bytes = scan.share_bytes;
   }
 
@@ -71,10 +73,11 @@ void PlanWaves(Fleet fleet, std::span<WorkerSurvey> surveys, Plan& plan) {
     return !survey.found.running().empty() || !survey.found.runs().empty() ||
            (survey.found.waves().count() > 0 && !survey.found.segments().empty());
   });
+  const uint64_t bytes_ahead = fleet.scheduler.wave_line().BytesAhead(
+      plan.job.team(), fleet.scheduler.JobPriorityOf(JobId(plan.job.owner())));
   const bool is_wanted = begun != surveys.end()
                              ? begun->found.waves().count() > 0
-                             : IsWorthWaves(plan.job, plan.slots.sizes(), plan.sizing,
-                                            fleet.scheduler.wave_line().BytesLeft());
+                             : IsWorthWaves(plan.job, plan.slots.sizes(), plan.sizing, bytes_ahead);
   if (const auto sized =
           is_wanted ? SizeWaves(plan.job, plan.slots.sizes(), plan.sizing) : std::nullopt) {
     const bool goes_on = begun != surveys.end() && begun->found.waves().order_bytes_each_max() ==

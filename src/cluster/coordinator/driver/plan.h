@@ -24,6 +24,7 @@ struct Plan {
   pb::ExchangeJob job;  // What the workers are told.
   Rereader reread;
   DocumentFinder find_document;
+  CacheSources caches;
   bool for_export = false;  // As in ShuffleSpec.
 };
 

@@ -20,8 +20,8 @@ Task<> Exchange(ExchangeDriver& driver, ShuffleProgress& progress) {
 
 // A rebuild holds a claim, which a coordinator that hears no worker must leave to another.
 Task<> ThrowWhenCutOff(Fleet fleet) {
-  while (!fleet.roster.Usable().empty()) {
-    co_await WaitAtMost(fleet.host, fleet.roster.changed(), kStatusWait);
+  while (!fleet.membership.Usable().empty()) {
+    co_await WaitAtMost(fleet.host, fleet.membership.changed(), kStatusWait);
   }
   throw Error(ErrorKind::kUnavailable, "no worker is live");
 }

@@ -8,6 +8,7 @@
 #include "cluster/coordinator/membership/absence_timing.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/timing.h"
+#include "runtime/base/error_codes.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
@@ -19,7 +20,7 @@ std::string LackOfRoomForCommit(uint32_t copies) {
       copies);
 }
 
-Task<bool> Replicator::Run(std::span<pb::Segment> segments, CopyGoal goal, Duration patience,
+Task<bool> Replicator::Run(std::span<pb::Segment> segments, CopyGoal goal, Duration timeout,
                            HolderFailed failed) {
   if (goal.wanted == 1) co_return true;
   const Instant began = fleet_.host.Now();
@@ -30,10 +31,10 @@ Task<bool> Replicator::Run(std::span<pb::Segment> segments, CopyGoal goal, Durat
   };
   if (lacking.size() != std::exchange(lacked_, lacking.size())) moved_ = fleet_.host.Now();
   for (const pb::Segment* segment : lacking) {
-    if (!HasPlaceFor(segment->blob(), goal.needed) || fleet_.host.Now() - moved_ < patience)
+    if (!HasPlaceFor(segment->blob(), goal.needed) || fleet_.host.Now() - moved_ < timeout)
       continue;
     for (const WorkerId holder : HoldersOf(segment->blob())) {
-      if (!has_stalled(*fleet_.roster.Find(holder))) failed(*segment, holder);
+      if (!has_stalled(*fleet_.membership.Find(holder))) failed(*segment, holder);
     }
   }
   if (!lacking.empty()) {
@@ -89,15 +90,15 @@ Task<> Replicator::Copy(const Survey& survey, pb::Segment& segment, uint32_t cop
 
 // No value if no other machine could take a copy, whatever its room.
 std::optional<bool> Replicator::RoomFor(const pb::Blob& blob) const {
-  const Roster& roster = fleet_.roster;
-  const std::vector<Location> holders = LocationsOf(roster, HoldersOf(blob));
-  std::vector<const Member*> others = roster.Usable();
+  const Membership& membership = fleet_.membership;
+  const std::vector<Location> holders = LocationsOf(membership, HoldersOf(blob));
+  std::vector<const Member*> others = membership.Usable();
   std::erase_if(others, [&](const Member* one) {
     return one->disk_fails() || HasMachine(holders, LocationOf(*one));
   });
   if (others.empty()) return std::nullopt;
   return std::ranges::any_of(others, [&](const Member* other) {
-    return roster.disks().HasRoom(other->id(), blob.size(), DiskUse::kStore);
+    return membership.disks().HasRoom(other->id(), blob.size(), DiskUse::kStore);
   });
 }
 
@@ -106,8 +107,8 @@ bool Replicator::HasPlaceFor(const pb::Blob& blob, uint32_t copies) {
   if (const std::optional<bool> room = RoomFor(blob); room != false) return room.has_value();
   progress_->waiting_for = LackOfRoomForCommit(copies);
   if (!full_since_) full_since_ = fleet_.host.Now();
-  if (fleet_.host.Now() - *full_since_ < kRoomPatience) return false;
-  throw Error(ErrorKind::kExhausted, "the workers' disks have no room for the copies of this job");
+  if (fleet_.host.Now() - *full_since_ < kRoomTimeout) return false;
+  throw Error(codes::kNoRoom, "the workers' disks have no room for the copies of this job");
 }
 
 }  // namespace eshuf

@@ -28,9 +28,9 @@ class Replicator {
 
   // Adds holders to the segments. False if some segment still has too
   // few. Then `failed` has been told of the holders that are to blame, and the exchange must go on.
-  // None is to blame until the calls have got no further for `patience`.
+  // None is to blame until the calls have got no further for `timeout`.
   // Throws kExhausted if the copies do not fit on the disks.
-  Task<bool> Run(std::span<pb::Segment> segments, CopyGoal goal, Duration patience,
+  Task<bool> Run(std::span<pb::Segment> segments, CopyGoal goal, Duration timeout,
                  HolderFailed failed);
 
  private:

@@ -3,8 +3,7 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kPause = 1s;
-constexpr Duration kPauseAfterRefusal = 10s;
+constexpr Duration kPauseAfterRefusal = kFaultMemory / 3;
 
 }  // namespace
 
@@ -22,7 +21,7 @@ void Rereads::Ask(uint32_t dataset, BlocksWanted blocks) {
 
 Task<> Rereads::Call(uint32_t dataset, BlocksWanted blocks) {
   const Result<> read = co_await Try(reread_(dataset, std::move(blocks)));
-  Source& source = sources_[dataset] = {.next_call = host_->Now() + kPause};
+  Source& source = sources_[dataset] = {.next_call = host_->Now() + kSlowPoll};
   if (read.ok()) co_return;
   source.failure = read.error().what();
   if (read.Is(ErrorKind::kUnavailable)) {

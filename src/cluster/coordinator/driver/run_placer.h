@@ -2,17 +2,20 @@
 //
 // A block goes to its home, unless that is ahead of its share of the work and another holder has
 // less. So the holders that stand in for a lost worker pass blocks of their own on to theirs.
-// In waves, a holder whose queue is too long for its speed comes last.
+// In waves, a holder whose queue is too long for its speed comes last. A cache's block has only
+// one, so a worker with a short queue copies it from its source and sends it in the holder's place.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
+#include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "cluster/coordinator/driver/block_supply.h"
-#include "cluster/coordinator/driver/crew.h"
 #include "cluster/coordinator/driver/job_blocks.h"
+#include "cluster/coordinator/driver/job_workers.h"
 #include "cluster/coordinator/driver/run_table.h"
 #include "cluster/coordinator/driver/sender_queues.h"
 #include "cluster/coordinator/driver/sizing.h"
@@ -27,7 +30,7 @@ class RunPlacer {
     WorkerId worker;
   };
 
-  RunPlacer(Fleet fleet, Crew& crew, const JobBlocks& slots, BlockSupply& supply,
+  RunPlacer(Fleet fleet, JobWorkers& job_workers, const JobBlocks& slots, BlockSupply& supply,
             const RunTable& table, const pb::ExchangeJob& job, const Sizing& sizing);
 
   // Before each round of the supply.
@@ -74,9 +77,18 @@ class RunPlacer {
   WorkerId FindReader(uint32_t slot, Deal& deal);
   WorkerId DealOut(uint32_t slot, std::span<const WorkerId> readers, Deal& deal) const;
   WorkerId Choose(uint32_t slot, std::span<const WorkerId> holders, WorkerId previous);
-  WorkerId FindSeated(WorkerId holder, WorkerId previous);
+  WorkerId FindSelected(WorkerId holder, WorkerId previous);
   WorkerId FindRoom(uint32_t slot, uint64_t run_bytes, WorkerId previous);
   WorkerId FindReaderWithRoom(uint32_t slot, std::span<const WorkerId> readers, WorkerId previous);
+
+  WorkerId Relieve(uint32_t slot, WorkerId holder);
+  bool MayBeRelieved(WorkerId holder, uint32_t slot);
+  void OfferCopy(uint32_t slot, WorkerId holder);
+  WorkerId FindSpareSender(uint32_t slot, uint32_t blocks);
+  [[nodiscard]] bool IsAway(WorkerId holder) const;
+  [[nodiscard]] bool IsWorthCopying(WorkerId from, WorkerId to) const;
+  [[nodiscard]] std::optional<SourceCopies::Position> LocateForCopy(uint32_t slot,
+                                                                    bool is_away) const;
 
   void ShareOut(uint64_t wave_slots);
   void PlaceGap(SlotRange gap, bool is_new, std::vector<Stretch>& stretches);
@@ -94,7 +106,7 @@ class RunPlacer {
   }
 
   Fleet fleet_;
-  Crew* crew_;
+  JobWorkers* job_workers_;
   const JobBlocks* slots_;
   BlockSupply* supply_;
   const RunTable* table_;
@@ -107,6 +119,8 @@ class RunPlacer {
   bool thin_ = false;
   bool lacks_room_ = false;
   SenderQueues queues_{stripe_slots_};
+  // By WavesToSend, which may have grown since. It is filled when it is first needed in a round.
+  std::optional<std::multimap<double, WorkerId>> spare_senders_;
   double slot_load_ = 1;  // Of the wave that is being placed.
   uint32_t steps_in_round_ = 0;
   size_t first_reader_;  // It is any, or each attempt would try the same mounts.

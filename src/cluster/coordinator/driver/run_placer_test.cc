@@ -49,8 +49,8 @@ struct Placing {
   explicit Placing(uint32_t copies) : slots(BlocksOn(cluster, copies)) {}
 
   void MakeLate(WorkerId worker) {
-    cluster.roster.AddToScore(worker, 1);
-    crew.Review({worker});
+    cluster.membership.AddToScore(worker, 1);
+    job_workers.Review({worker});
   }
 
   // How many slots each worker gets.
@@ -69,10 +69,10 @@ struct Placing {
   JobBlocks slots;
   pb::ExchangeJob job = Job();
   Sizing sizing{};
-  Crew crew{cluster.fleet(), JobId(1), sizing};
-  BlockSupply supply{cluster.fleet(), crew, slots, job.waves(), {}};
+  JobWorkers job_workers{cluster.fleet(), JobId(1), sizing};
+  BlockSupply supply{cluster.fleet(), job_workers, slots, job.waves(), {}};
   RunTable table{slots.size(), job.waves()};
-  RunPlacer placer{cluster.fleet(), crew, slots, supply, table, job, sizing};
+  RunPlacer placer{cluster.fleet(), job_workers, slots, supply, table, job, sizing};
 };
 
 TEST(RunPlacer, EachHomeWithItsShareKeepsAllItsBlocks) {
@@ -92,10 +92,23 @@ TEST(RunPlacer, AWorkerThatIsBackGetsItsShareAgainAndNotWhatItMissed) {
   Placing placing(3);
   placing.MakeLate(kFirst);
   placing.Place(0, kWaves / 2);
-  placing.crew.Review({});
+  placing.job_workers.Review({});
   const uint32_t slots = placing.Place(kWaves / 2, 2)[kFirst];
   EXPECT_GE(slots, 2 * kStripeSlots);
   EXPECT_LE(slots, 3 * kStripeSlots);
+}
+
+// Holders copy each other's blocks for speed only while all of them send their own.
+TEST(RunPlacer, AHolderThatDrainsSendsItsBlocksAndALateOrUnknownOneDoesNot) {
+  Placing placing(1);
+  const WorkerId draining(2);
+  placing.cluster.membership.SetDraining({"2"});
+  placing.MakeLate(kFirst);
+  ASSERT_FALSE(placing.job_workers.IsEligible(draining));
+  EXPECT_TRUE(placing.job_workers.SendsItsBlocks(draining));
+  EXPECT_EQ(placing.Place(0, kWaves)[draining], kSlotsEach);
+  EXPECT_FALSE(placing.job_workers.SendsItsBlocks(kFirst));
+  EXPECT_FALSE(placing.job_workers.SendsItsBlocks(WorkerId(kWorkers + 1)));
 }
 
 // Its score fades even between two looks at it.

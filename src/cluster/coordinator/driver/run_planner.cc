@@ -1,6 +1,7 @@
 #include "cluster/coordinator/driver/run_planner.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "cluster/coordinator/driver/run_cuts.h"
@@ -39,12 +40,23 @@ void RequireFitsHeap(size_t task_bytes, uint64_t first_number, WorkerMemory memo
               first_number, FormatSize(memory.total_bytes));
 }
 
+// Homes are uneven if the largest has so many times the slots of the smallest.
+constexpr double kUnevenHomes = 1.5;
+
+// Files are read best from their start, so waves keep their order unless links would stand idle.
+bool AreHomesUneven(const JobBlocks& slots) {
+  if (!slots.all_stored() || slots.homes().empty()) return false;
+  const auto size_of = [](const JobBlocks::Home& home) { return home.slots.size(); };
+  const auto [least, most] = std::ranges::minmax(slots.homes() | std::views::transform(size_of));
+  return most > kUnevenHomes * least;
+}
+
 }  // namespace
 
-RunPlanner::RunPlanner(Fleet fleet, Crew& crew, Attempts& attempts, JobBlocks& slots,
+RunPlanner::RunPlanner(Fleet fleet, JobWorkers& job_workers, Attempts& attempts, JobBlocks& slots,
                        BlockSupply& supply, const pb::ExchangeJob& job, const Sizing& sizing)
     : fleet_(fleet),
-      crew_(&crew),
+      job_workers_(&job_workers),
       attempts_(&attempts),
       slots_(&slots),
       supply_(&supply),
@@ -54,16 +66,16 @@ RunPlanner::RunPlanner(Fleet fleet, Crew& crew, Attempts& attempts, JobBlocks& s
       waves_(job.waves()),
       cells_(job.cells()),
       table_(slots.size(), waves_),
-      placer_(fleet, crew, slots, supply, table_, job, sizing),
-      window_(std::max(waves_.count(), 1U)),
+      placer_(fleet, job_workers, slots, supply, table_, job, sizing),
+      window_(std::max(waves_.count(), 1U), /*scatters=*/AreHomesUneven(slots)),
       was_ready_(std::max(waves_.count(), 1U)),
       opened_(was_ready_.size()) {
   if (job.has_waves()) {
-    outlook_.emplace(fleet.roster, crew, slots, supply);
+    outlook_.emplace(fleet.membership, job_workers, slots, supply);
     // Each one that came later would have them all sent again. In this order, that of the slots,
     // the lists of runs are the shortest.
-    for (const auto& [id, member] : fleet.roster.members()) {
-      if (crew.IsSeated(id)) attempts.bulletin().NumberOf(member.peer());
+    for (const auto& [id, member] : fleet.membership.members()) {
+      if (job_workers.IsSelected(id)) attempts.job_update().NumberOf(member.peer());
     }
   } else {
     window_.Adopt(0);
@@ -79,7 +91,7 @@ void RunPlanner::Adopt(const Member& worker, const pb::JobSurvey& survey) {
     Add(range, worker.id(), done);
   };
   // A worker that is asked for a run that it has reports on its blocks again.
-  for (const pb::SlotRange& run : survey.runs()) keep(SlotsOf(run), slots_->witnessed());
+  for (const pb::SlotRange& run : survey.runs()) keep(SlotsOf(run), slots_->audited());
   for (const pb::TaskId& task : survey.running()) {
     if (task.kind() == pb::TaskId::PARTITION) keep(SlotsOf(task), false);
   }
@@ -96,20 +108,21 @@ void RunPlanner::Add(SlotRange range, WorkerId worker, bool done) {
     return;
   }
   if (!incarnations_.contains(worker)) {
-    incarnations_[worker] = fleet_.roster.Find(worker)->heartbeat.incarnation();
-    (*crew_)[worker].given_runs = true;
+    incarnations_[worker] = fleet_.membership.Find(worker)->heartbeat.incarnation();
+    (*job_workers_)[worker].given_runs = true;
   }
   to_dispatch_.push_back(worker);
 }
 
 bool RunPlanner::Turn(std::vector<uint8_t> needed, PlacesLacking places_lacking) {
+  if (!places_lacking_ || orders_in_details_ != attempts_->orders_begun()) details_.clear();
+  orders_in_details_ = attempts_->orders_begun();
   places_lacking_ = std::move(places_lacking);
-  details_.clear();
   if (lacks_room()) return false;  // It would seem to have room once the wave had closed.
   for (const uint32_t wave : window_.open())
     was_ready_[wave] = was_ready_[wave] || table_.IsReady(wave);
   // A mixture's job needs a report on each block, even if no task needs its records any more.
-  const auto lacks_reports = [this](uint32_t wave) { return !witnessed() && !was_ready_[wave]; };
+  const auto lacks_reports = [this](uint32_t wave) { return !audited() && !was_ready_[wave]; };
   for (uint32_t wave = 0; wave < needed.size(); ++wave) needed[wave] |= lacks_reports(wave) ? 1 : 0;
   std::vector<uint8_t> stays = needed;
   for (const uint32_t wave : WavesSpent()) stays[wave] = lacks_reports(wave) ? 1 : 0;
@@ -131,7 +144,7 @@ std::vector<uint32_t> RunPlanner::WavesSpent() const {
     missed.insert(attempt->status.lists_missed().begin(), attempt->status.lists_missed().end());
   }
   std::vector<uint32_t> spent;
-  for (const auto [wave, version] : attempts_->bulletin().versions()) {
+  for (const auto [wave, version] : attempts_->job_update().versions()) {
     if (!missed.contains(version)) continue;
     const bool is_old = table_.IsReady(wave) && fleet_.host.Now() - opened_[wave] > kDeadAfter;
     const uint32_t places_max = is_old ? cells_ / kLaggardsShare : 0;
@@ -140,7 +153,7 @@ std::vector<uint32_t> RunPlanner::WavesSpent() const {
       const pb::TaskStatus& status = attempt->status;
       const bool pulls_it = std::cmp_less(wave, status.lacks_wave_size()) &&
                             status.lacks_wave(static_cast<int>(wave)) &&
-                            crew_->Reachable(attempt->worker) &&
+                            job_workers_->Reachable(attempt->worker) &&
                             std::ranges::count(status.lists_missed(), version) == 0;
       places += pulls_it ? attempt->places().size() : 0;
       if (places > places_max) break;
@@ -154,12 +167,16 @@ std::vector<uint32_t> RunPlanner::WavesSpent() const {
 // would leave the others without work.
 size_t RunPlanner::WavesToOpen() const {
   const double waves_wanted = sizing_.partition_tasks_at_once + kStripesInHand + 1;
-  double queued = table_.slots_in_gaps();
+  // A block that is being copied from its source keeps no link busy.
+  double queued =
+      table_.slots_in_gaps() - std::min(table_.slots_in_gaps(), supply_->copies().slots_awaited());
   for (const auto& [worker, incarnation] : incarnations_) {
     queued +=
         std::min(placer_.SlotsQueued(WorkerId(worker)), 2 * waves_wanted * waves_.stripe_slots());
   }
-  const double wave_slots = 1.0 * slots_->size() / waves_.count();
+  // Workers that have joined need queues too, if shorter ones.
+  const double wave_slots = std::max(1.0 * slots_->size() / waves_.count(),
+                                     0.75 * waves_.stripe_slots() * incarnations_.size());
   const auto lacking =
       static_cast<size_t>(std::max(waves_wanted - (queued / wave_slots) + 0.5, 0.0));
   const size_t open_max = std::max<size_t>(
@@ -172,7 +189,7 @@ size_t RunPlanner::WavesToOpen() const {
 
 void RunPlanner::Open(uint32_t wave, bool adopted) {
   table_.Open(wave);
-  attempts_->bulletin().Open(wave, adopted);
+  attempts_->job_update().Open(wave, adopted);
   opened_[wave] = fleet_.host.Now();
   new_waves_.insert(wave);
   gaps_to_fill_ = true;
@@ -191,7 +208,8 @@ void RunPlanner::Close(uint32_t wave) {
     to_dispatch_.push_back(run.worker);
   }
   if (places_lacking_(wave).empty()) table_.ForgetBorders(wave);
-  attempts_->bulletin().Close(wave);
+  attempts_->job_update().Close(wave);
+  details_.erase(wave);
 }
 
 void RunPlanner::Dispatch() {
@@ -240,19 +258,17 @@ const RunPlanner::Details& RunPlanner::DetailsOf(uint32_t wave) {
   const auto [entry, is_new] = details_.try_emplace(wave);
   if (!is_new || !places_lacking_) return entry->second;
   pb::RunTask details;
+  const std::vector<CellRange> lacking = places_lacking_(wave);
   uint32_t places = 0;
-  for (const CellRange range : places_lacking_(wave)) {
-    SetRange(*details.add_wanted(), range);
-    places += range.size();
-  }
-  if (places > cells_ / 4 * 3) details.clear_wanted();
+  for (const CellRange range : lacking) places += range.size();
+  if (places <= cells_ / 4 * 3) SetWanted(details, lacking);
   pb::RunTask pace;
   if (places > 0) {
     const uint64_t stripes = sizing_.partition_tasks_at_once + kStripesInHand;
     pace.set_unsent_bytes_max(
         ShareStart(slots_->bytes(), stripes * waves_.stripe_slots(), slots_->size()) + 1);
   }
-  const double share = details.wanted().empty() ? 1 : 1.0 * places / cells_;
+  const double share = details.wanted_steps().empty() ? 1 : 1.0 * places / cells_;
   return entry->second = {.task = details.SerializeAsString(),
                           .pace = pace.SerializeAsString(),
                           .slot_load = std::max(share, kScanLoad)};
@@ -262,11 +278,11 @@ const RunPlanner::Details& RunPlanner::DetailsOf(uint32_t wave) {
 // queue, and so need not wait for the driver.
 bool RunPlanner::StartTask(WorkerId worker) {
   const uint32_t more = waves_.count() > 0 ? kTasksQueuedMax : 0;
-  if ((*crew_)[worker].tasks[pb::TaskId::PARTITION] > sizing_.partition_tasks_at_once + more)
+  if ((*job_workers_)[worker].tasks[pb::TaskId::PARTITION] > sizing_.partition_tasks_at_once + more)
     return false;
   const std::optional<SlotRange> range = table_.TakeNext(worker);
   if (!range) return false;
-  std::string task = slots_->Describe(fleet_.roster, *range, worker);
+  std::string task = slots_->Describe(fleet_.membership, *range, worker);
   if (waves_.count() == 0) {
     pb::RunTask details;
     details.set_run_bytes_to_follow(table_.BytesQueued(worker));
@@ -285,13 +301,13 @@ bool RunPlanner::StartTask(WorkerId worker) {
 
 void RunPlanner::Publish(uint32_t wave) {
   table_.NoteListed(wave);
-  Bulletin& bulletin = attempts_->bulletin();
+  JobUpdate& job_update = attempts_->job_update();
   std::vector<ListedRun> runs;
   for (const PlannedRun& run : table_.RunsOf(wave)) {
-    runs.push_back(
-        {.source = bulletin.NumberOf(fleet_.roster.Find(run.worker)->peer()), .slots = run.slots});
+    runs.push_back({.source = job_update.NumberOf(fleet_.membership.Find(run.worker)->peer()),
+                    .slots = run.slots});
   }
-  bulletin.List(wave, std::move(runs));
+  job_update.List(wave, std::move(runs));
   attempts_->AnnounceList();
 }
 
@@ -310,9 +326,11 @@ void RunPlanner::Ended(const Attempt& attempt) {
 // it would be late anywhere.
 bool RunPlanner::ShouldMove(const PlannedRun& run) const {
   // While there is other work, a short stall of a sender costs less than making its runs again.
-  if (run.done && has_waves_to_open_ && crew_->LateFor(run.worker) < kDeadAfter) return false;
-  if (!crew_->IsLate(run.worker)) return false;
-  const Duration waited = std::min(crew_->LateFor(run.worker), fleet_.host.Now() - run.placed);
+  if (run.done && has_waves_to_open_ && job_workers_->LateFor(run.worker) < kDeadAfter)
+    return false;
+  if (!job_workers_->IsLate(run.worker)) return false;
+  const Duration waited =
+      std::min(job_workers_->LateFor(run.worker), fleet_.host.Now() - run.placed);
   return waited >= kLateMargin * ((1 << table_.Moves(run.slots.begin)) - 1) &&
          placer_.HasBetterThan(run.worker, run.slots);
 }
@@ -321,14 +339,15 @@ bool RunPlanner::ShouldMove(const PlannedRun& run) const {
 std::set<SlotRange> RunPlanner::FindStranded() {
   boost::unordered::erase_if(incarnations_, [this](const auto& one) {
     const WorkerId worker(one.first);
-    return !crew_->Reachable(worker) ||
-           fleet_.roster.Find(worker)->heartbeat.incarnation() != one.second;
+    return !job_workers_->Reachable(worker) ||
+           fleet_.membership.Find(worker)->heartbeat.incarnation() != one.second;
   });
   std::set<SlotRange> stranded;
   for (const PlannedRun& run : table_.runs()) {
     if (!incarnations_.contains(run.worker) || ShouldMove(run)) {
       stranded.insert(run.slots);
-    } else if (fleet_.roster.Find(run.worker)->stuck() || crew_->cut_off().contains(run.worker)) {
+    } else if (fleet_.membership.Find(run.worker)->stuck() ||
+               job_workers_->cut_off().contains(run.worker)) {
       supply_->Recheck(run.slots);  // It can move once healing or the source has given it a holder.
       gaps_to_fill_ = true;         // That begins the search.
     }
@@ -340,12 +359,12 @@ std::set<SlotRange> RunPlanner::FindStranded() {
 bool RunPlanner::IsAsListed(const pb::MissingRun& missing) const {
   const uint32_t wave = WaveOf(waves_, missing.begin());
   return table_.Has(SlotsOf(missing)) && table_.ListHolds(wave) &&
-         attempts_->bulletin().versions().at(wave) == missing.list_version();
+         attempts_->job_update().versions().at(wave) == missing.list_version();
 }
 
 void RunPlanner::Review() {
   std::set<SlotRange> lost;
-  if (crew_->troubled()) {
+  if (job_workers_->troubled()) {
     lost = FindStranded();
     if (outlook_) outlook_->Review();
   }
@@ -357,6 +376,7 @@ void RunPlanner::Review() {
       if (waves_.count() == 0) {
         lost.insert(SlotsOf(missing));
       } else if (const std::optional<WorkerId> worker = table_.Redo(SlotsOf(missing))) {
+        details_.erase(WaveOf(waves_, missing.begin()));
         to_dispatch_.push_back(*worker);
       }
     }
@@ -373,6 +393,7 @@ void RunPlanner::Review() {
 void RunPlanner::Drop(SlotRange range) {
   const WorkerId worker = table_.Drop(range);
   placer_.TakeBack(range, worker);
+  details_.erase(WaveOf(waves_, range.begin));
   // A run that fares no better on a second holder may follow a list that healing has outdated.
   if (table_.Moves(range.begin) > 1) supply_->Recheck(range);
   attempts_->Cancel(PartitionOn(worker, range));

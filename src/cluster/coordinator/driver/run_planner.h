@@ -19,8 +19,8 @@
 #include "cluster/coordinator/driver/attempts.h"
 #include "cluster/coordinator/driver/block_outlook.h"
 #include "cluster/coordinator/driver/block_supply.h"
-#include "cluster/coordinator/driver/crew.h"
 #include "cluster/coordinator/driver/job_blocks.h"
+#include "cluster/coordinator/driver/job_workers.h"
 #include "cluster/coordinator/driver/run_placer.h"
 #include "cluster/coordinator/driver/run_table.h"
 #include "cluster/coordinator/driver/sizing.h"
@@ -31,8 +31,8 @@ namespace eshuf {
 
 class RunPlanner {
  public:
-  RunPlanner(Fleet fleet, Crew& crew, Attempts& attempts, JobBlocks& slots, BlockSupply& supply,
-             const pb::ExchangeJob& job, const Sizing& sizing);
+  RunPlanner(Fleet fleet, JobWorkers& job_workers, Attempts& attempts, JobBlocks& slots,
+             BlockSupply& supply, const pb::ExchangeJob& job, const Sizing& sizing);
 
   // Keeps the runs that an earlier driver had made or begun on a worker.
   void Adopt(const Member& worker, const pb::JobSurvey& survey);
@@ -53,7 +53,7 @@ class RunPlanner {
   // Gives up runs whose workers are gone, late or restarted, or that a puller found missing.
   void Review();
 
-  [[nodiscard]] bool witnessed() const { return slots_->witnessed(); }
+  [[nodiscard]] bool audited() const { return slots_->audited(); }
   // The open waves are, and no other awaits a block.
   [[nodiscard]] bool complete() const { return table_.complete() && awaited_.empty(); }
   [[nodiscard]] double fraction() const {
@@ -88,7 +88,7 @@ class RunPlanner {
   void Drop(SlotRange range);
 
   Fleet fleet_;
-  Crew* crew_;
+  JobWorkers* job_workers_;
   Attempts* attempts_;
   JobBlocks* slots_;
   BlockSupply* supply_;
@@ -106,7 +106,11 @@ class RunPlanner {
   std::vector<bool> was_ready_;   // By wave. Its blocks have then been reported on.
   std::vector<Instant> opened_;   // By wave.
   PlacesLacking places_lacking_;
-  std::map<uint32_t, Details> details_;  // By wave, as of the last turn.
+
+  // By wave. No task has a wave before all its runs have begun, so they hold until the wave closes,
+  // one of its runs is made again, or an order task begins.
+  std::map<uint32_t, Details> details_;
+  uint64_t orders_in_details_ = 0;
 
   // Of the workers that have been given runs, since a restart loses those.
   boost::unordered_flat_map<uint64_t, uint64_t> incarnations_;

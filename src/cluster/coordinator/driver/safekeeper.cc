@@ -62,7 +62,7 @@ void Safekeeper::DropHolder(const pb::Segment& segment, WorkerId holder) {
 std::vector<WorkerId> Safekeeper::Staying(const pb::Blob& blob) const {
   std::vector<WorkerId> staying;
   for (const WorkerId holder : HoldersOf(blob)) {
-    const Member& member = *fleet_.roster.Find(holder);
+    const Member& member = *fleet_.membership.Find(holder);
     if (fleet_.IsAtHand(member) && !member.drains()) staying.push_back(holder);
   }
   return staying;
@@ -89,18 +89,18 @@ Task<> Safekeeper::Finish() {
 }
 
 Task<> Safekeeper::Run() {
-  const Roster& roster = fleet_.roster;
+  const Membership& membership = fleet_.membership;
   while (true) {
     co_await fleet_.host.Sleep(kHeartbeatInterval);
     if (holders_.empty()) continue;
-    losses_recur_ = guards_against_losses_ && LossesPileUp(roster);
+    losses_recur_ = guards_against_losses_ && LossesPileUp(membership);
     copier_.set_bytes_lost(bytes_unfinished_);
-    for (auto& [id, holder] : holders_) StartStreams(*roster.Find(id), holder);
+    for (auto& [id, holder] : holders_) StartStreams(*membership.Find(id), holder);
   }
 }
 
 void Safekeeper::StartStreams(const Member& source, Holder& holder) {
-  if (!source.live || holder.safe_in == fleet_.roster.generation()) return;
+  if (!source.live || holder.safe_in == fleet_.membership.generation()) return;
   if (holder.streams == 0) holder.next = 0;
   const uint32_t wanted = source.drains() ? kCopiesForEachLink : (losses_recur_ ? 1 : 0);
   const Priority priority = source.drains() ? fleet_.host.priority() : Priority::kBackground;
@@ -111,7 +111,7 @@ void Safekeeper::StartStreams(const Member& source, Holder& holder) {
 
 // After a failure, the holder's segments are tried again at the next round of Run.
 Task<> Safekeeper::Send(WorkerId source, Holder& holder) {
-  const Member& member = *fleet_.roster.Find(source);
+  const Member& member = *fleet_.membership.Find(source);
   bool has_copied = holder.next > 0;
   while (holder.next < holder.segments.size() && (losses_recur_ || member.drains())) {
     const std::shared_ptr<Finished> segment = holder.segments[holder.next++];
@@ -120,7 +120,7 @@ Task<> Safekeeper::Send(WorkerId source, Holder& holder) {
     if (!co_await Copy(*segment, member)) break;
   }
   if (!has_copied && holder.next == holder.segments.size()) {
-    holder.safe_in = fleet_.roster.generation();
+    holder.safe_in = fleet_.membership.generation();
   }
   --holder.streams;
 }

@@ -50,7 +50,7 @@ class Safekeeper {
 
   struct Holder {
     std::vector<std::shared_ptr<Finished>> segments;
-    std::optional<uint64_t> safe_in;  // The roster's generation in which none lacked a copy.
+    std::optional<uint64_t> safe_in;  // The membership's generation in which none lacked a copy.
     uint32_t streams = 0;             // Of copies that it sends.
     size_t next = 0;                  // Among `segments`, for those streams.
   };

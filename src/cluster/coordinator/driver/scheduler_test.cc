@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <deque>
 #include <list>
 #include <string>
@@ -14,9 +15,9 @@ namespace {
 
 constexpr uint64_t kWorkers = 4;
 
-class Seats : public testing::Test {
+class TaskSlots : public testing::Test {
  protected:
-  Seats() {
+  TaskSlots() {
     for (uint64_t id = 1; id <= kWorkers; ++id) cluster_.AddWorker(WorkerId(id));
   }
 
@@ -34,7 +35,7 @@ class Seats : public testing::Test {
       return true;
     };
     cluster_.scheduler.Add(bid);
-    cluster_.scheduler.Fill(cluster_.roster.Usable());
+    cluster_.scheduler.Fill(cluster_.membership.Usable());
     return bid;
   }
 
@@ -47,21 +48,21 @@ class Seats : public testing::Test {
 
   TestFleet cluster_;
   std::list<Scheduler::Bid> bids_;
-  std::deque<Scheduler::Seat> running_;
+  std::deque<Scheduler::TaskSlot> running_;
 };
 
-TEST_F(Seats, AllJobsTogetherGiveAWorkerOneTaskBeyondWhatFits) {
+TEST_F(TaskSlots, AllJobsTogetherGiveAWorkerOneTaskBeyondWhatFits) {
   for (int team = 0; team < 30; ++team) Bid(std::to_string(team), 100);
   EXPECT_EQ(running_.size(), 2 * kWorkers);
   End(50);
   EXPECT_EQ(running_.size(), 2 * kWorkers);
 }
 
-TEST_F(Seats, TheLastTasksWaitForWhoeverIsFreeFirst) {
+TEST_F(TaskSlots, TheLastTasksWaitForWhoeverIsFreeFirst) {
   EXPECT_EQ(Bid("a", 2 * kWorkers).tasks_waiting, kWorkers);
 }
 
-TEST_F(Seats, TeamsGetEqualBytesAndGainNothingByMoreJobsOrAnEarlierStart) {
+TEST_F(TaskSlots, TeamsGetEqualBytesAndGainNothingByMoreJobsOrAnEarlierStart) {
   const Scheduler::Bid& older = Bid("a", 10'000, 4);
   const Scheduler::Bid& younger = Bid("a", 10'000, 4);
   End(1000);
@@ -73,14 +74,55 @@ TEST_F(Seats, TeamsGetEqualBytesAndGainNothingByMoreJobsOrAnEarlierStart) {
   EXPECT_EQ(younger.tasks_waiting, 10'000);
 }
 
-TEST_F(Seats, ASmallJobWaitsForNoLargeOne) {
+TEST_F(TaskSlots, TeamsGetBytesByTheirWeights) {
+  cluster_.scheduler.SetTeamWeight("heavy", 3);
+  const Scheduler::Bid& heavy = Bid("heavy", 10'000, 300);
+  Bid("light", 10'000, 300);
+  const size_t waiting = heavy.tasks_waiting;
+  End(1000);
+  EXPECT_NEAR(waiting - heavy.tasks_waiting, 750, 10);
+}
+
+TEST_F(TaskSlots, AnUrgentJobGetsAllOfItsTeamsSlotsAndNoMore) {
+  const Scheduler::Bid& older = Bid("a", 10'000);
+  const Scheduler::Bid& other = Bid("b", 10'000);
+  Scheduler::Bid& urgent = Bid("a", 10'000);
+  urgent.job_priority = 1;
+  const size_t waiting = older.tasks_waiting;
+  End(1000);
+  EXPECT_EQ(older.tasks_waiting, waiting);
+  EXPECT_NEAR(10'000 - urgent.tasks_waiting, 500, 10);
+  EXPECT_NEAR(10'000 - other.tasks_waiting, 500, 10);
+}
+
+TEST(WaveLine, AnUrgentJobTakesItsTeamsFirstWaitingPlace) {
+  WaveLine line;
+  std::list<WaveLine::Place> places;
+  for (const auto& [team, priority] :
+       {std::pair("a", 0), {"b", 0}, {"a", 0}, {"b", 0}, {"a", 0}, {"a", 1}, {"a", 1}}) {
+    WaveLine::Place& place = places.emplace_back();
+    place.team = team;
+    place.job_priority = priority;
+    place.bytes_left = places.size();
+    line.Join(place);
+  }
+  EXPECT_EQ(line.BytesAhead("a", 2), 1 + 2);
+  EXPECT_EQ(line.BytesAhead("c", 2), 28);
+  for (const uint64_t expected : {1, 2, 6, 4, 7, 3, 5}) {
+    const auto first = std::ranges::find(places, expected, &WaveLine::Place::bytes_left);
+    ASSERT_TRUE(line.IsFirst(*first)) << expected;
+    places.erase(first);
+  }
+}
+
+TEST_F(TaskSlots, ASmallJobWaitsForNoLargeOne) {
   Bid("a", 100);
   EXPECT_EQ(Bid("b", kWorkers, 1, Priority::kInteractive).tasks_waiting, 0);
 }
 
-TEST_F(Seats, FewMachinesAreGivenUpAtOnceAndEachIsPaidForOnce) {
+TEST_F(TaskSlots, FewMachinesAreGivenUpAtOnceAndEachIsPaidForOnce) {
   ExtraWork& extra = cluster_.scheduler.extra();
-  const std::vector<const Member*> workers = cluster_.roster.Usable();
+  const std::vector<const Member*> workers = cluster_.membership.Usable();
   for (int task = 0; task < 1000; ++task) extra.Earn(*workers[0]);
   EXPECT_TRUE(extra.TrySpend(*workers[0]));
   EXPECT_TRUE(extra.TrySpend(*workers[1]));
@@ -88,11 +130,11 @@ TEST_F(Seats, FewMachinesAreGivenUpAtOnceAndEachIsPaidForOnce) {
   EXPECT_TRUE(extra.TrySpend(*workers[0]));
 }
 
-TEST_F(Seats, ATakeoverAndALateMachineDrawOnOneBudget) {
+TEST_F(TaskSlots, ATakeoverAndALateMachineDrawOnOneBudget) {
   ExtraWork& extra = cluster_.scheduler.extra();
   EXPECT_TRUE(extra.TrySpendOnTakeover());
   EXPECT_FALSE(extra.TrySpendOnTakeover());
-  EXPECT_FALSE(extra.TrySpend(*cluster_.roster.Usable().front()));
+  EXPECT_FALSE(extra.TrySpend(*cluster_.membership.Usable().front()));
 }
 
 }  // namespace

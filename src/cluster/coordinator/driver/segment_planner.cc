@@ -14,7 +14,7 @@ constexpr TaskKind kOrder = pb::TaskId::ORDER;
 
 // The waves wait no longer for a task to get its memory. It then loses only the time that they
 // would.
-constexpr Duration kStartPatience = 1s;
+constexpr Duration kStartTimeout = 4 * kLateMargin;
 
 // A task of one wave goes whole, so its worker is judged by its speed only after this share of the
 // job.
@@ -24,7 +24,7 @@ constexpr double kRedoShareMin = 0.3;
 constexpr double kSilenceShare = 0.15;
 
 // Cloud providers give at least this much notice.
-constexpr Duration kNoticeMin = 30s;
+constexpr FixedDuration kNoticeMin = 30s;
 
 uint32_t CellsIn(const std::vector<CellRange>& ranges) {
   uint32_t cells = 0;
@@ -34,11 +34,11 @@ uint32_t CellsIn(const std::vector<CellRange>& ranges) {
 
 }  // namespace
 
-SegmentPlanner::SegmentPlanner(Fleet fleet, Crew& crew, Attempts& attempts, const Sizing& sizing,
-                               const pb::ExchangeJob& job, SegmentGoal goal,
+SegmentPlanner::SegmentPlanner(Fleet fleet, JobWorkers& job_workers, Attempts& attempts,
+                               const Sizing& sizing, const pb::ExchangeJob& job, SegmentGoal goal,
                                const std::vector<WorkerSurvey>& surveys, double cell_bytes)
     : fleet_(fleet),
-      crew_(&crew),
+      job_workers_(&job_workers),
       attempts_(&attempts),
       job_(&job),
       sizing_(sizing),
@@ -46,9 +46,10 @@ SegmentPlanner::SegmentPlanner(Fleet fleet, Crew& crew, Attempts& attempts, cons
       cell_bytes_(cell_bytes),
       cells_wanted_(CellsIn(goal_.ranges)),
       made_(job, std::bind_front(&SegmentPlanner::CountsAsHolder, this)),
-      forecaster_(fleet, crew, attempts, sizing, job, cells_wanted_, cell_bytes) {
+      forecaster_(fleet, job_workers, attempts, sizing, job, cells_wanted_, cell_bytes) {
   for (const CellRange range : goal_.ranges) task_cells_ = std::max(task_cells_, range.size());
   bid_.team = job.team();
+  bid_.job_priority = fleet.scheduler.JobPriorityOf(JobId(job.owner()));
   bid_.priority = fleet.host.priority();
   bid_.tasks_at_once = sizing.order_tasks_at_once;
   bid_.task_bytes = static_cast<uint64_t>(cell_bytes * task_cells_);
@@ -93,9 +94,9 @@ void SegmentPlanner::Adopt(const std::vector<WorkerSurvey>& surveys) {
 
 // A holder that is silent for a moment is waited for as long as doing without it would take.
 bool SegmentPlanner::CountsAsHolder(WorkerId worker) const {
-  return crew_->Reachable(worker) &&
-         (!crew_->IsLate(worker) || !crew_->IsSilent(worker) ||
-          Seconds(crew_->LateFor(worker)) < forecaster_.RescanSeconds());
+  return job_workers_->Reachable(worker) &&
+         (!job_workers_->IsLate(worker) || !job_workers_->IsSilent(worker) ||
+          Seconds(job_workers_->LateFor(worker)) < forecaster_.RescanSeconds());
 }
 
 void SegmentPlanner::Accept(CellRange range, pb::Segment segment, WorkerId holder) {
@@ -125,7 +126,8 @@ void SegmentPlanner::Ended(Attempt& attempt) {
 std::set<WorkerId> SegmentPlanner::Measure(bool runs_missing) {
   forecaster_.Measure(made_.cells(), runs_missing);
   // A stalled task in waves says nothing of its worker as a source, and its delay keeps heirs off.
-  if (job_->has_waves() || (crew_->crowded() && !waiting_.empty() && !crew_->room().refusing()))
+  if (job_->has_waves() ||
+      (job_workers_->crowded() && !waiting_.empty() && !job_workers_->room().refusing()))
     return {};
   std::set<WorkerId> stragglers = speeds().stalled();
   for (const Attempt* attempt : attempts_->Orders()) {
@@ -136,7 +138,7 @@ std::set<WorkerId> SegmentPlanner::Measure(bool runs_missing) {
 
 void SegmentPlanner::Review() {
   split_due_ = true;
-  if (crew_->troubled()) {
+  if (job_workers_->troubled()) {
     for (const CellRange range : made_.Unheld()) open_.insert(range);
   }
   const std::vector<const Attempt*> orders(attempts_->Orders().begin(), attempts_->Orders().end());
@@ -196,7 +198,7 @@ bool SegmentPlanner::CutsRanges() const {
 }
 
 bool SegmentPlanner::AreWorkersBusy() const {
-  return crew_->crowded() || fleet_.slack() > kLateMargin;
+  return job_workers_->crowded() || fleet_.slack() > kLateMargin;
 }
 
 double SegmentPlanner::UnitCells() const {
@@ -212,30 +214,30 @@ std::vector<CellRange> SegmentPlanner::UnitsOf(CellRange range) const {
 
 // For a worker that will not end its task, whatever its speed has been.
 bool SegmentPlanner::MustHandOn(const Attempt& attempt) const {
-  const Member& worker = *fleet_.roster.Find(attempt.worker);
-  if (crew_->IsEligible(attempt.worker)) return false;
+  const Member& worker = *fleet_.membership.Find(attempt.worker);
+  if (job_workers_->IsEligible(attempt.worker)) return false;
   const bool is_dead =
-      !crew_->Answers(attempt.worker) &&
+      !job_workers_->Answers(attempt.worker) &&
       Seconds(fleet_.host.Now() - attempt.heard) > kSilenceShare * forecaster_.horizon();
-  // A worker with notice would need one more lap to send its segments to others.
+  // A worker with notice would need one more pass to send its segments to others.
   const bool leaves = worker.duty == Duty::kLeaves && attempt.waves_lacked > 0 &&
-                      forecaster_.horizon() + forecaster_.LapSeconds() > Seconds(kNoticeMin);
-  return (is_dead || leaves || crew_->cut_off().contains(attempt.worker)) &&
-         !crew_->Eligible().empty();
+                      forecaster_.horizon() + forecaster_.PassSeconds() > Seconds(kNoticeMin);
+  return (is_dead || leaves || job_workers_->cut_off().contains(attempt.worker)) &&
+         !job_workers_->Eligible().empty();
 }
 
 // A task of one wave that is given up goes on, so its work is done twice. On busy workers only a
 // stall is worth that, since their speeds are mostly chance.
 bool SegmentPlanner::MayRedo(const Attempt& attempt) const {
-  if (job_->has_waves() || crew_->IsLate(attempt.worker)) return true;
+  if (job_->has_waves() || job_workers_->IsLate(attempt.worker)) return true;
   return !AreWorkersBusy() && forecaster_.most_done() > kRedoShareMin &&
-         fleet_.scheduler.extra().TrySpend(*fleet_.roster.Find(attempt.worker));
+         fleet_.scheduler.extra().TrySpend(*fleet_.membership.Find(attempt.worker));
 }
 
 // Whole tasks were counted out evenly. With a worker fewer, its share of them would make a last
 // round of their own, so that share is cut into cells.
 void SegmentPlanner::OpenWaitingShare() {
-  const size_t workers = crew_->Eligible().size();
+  const size_t workers = job_workers_->Eligible().size();
   if (!CutsRanges() || workers >= fewest_workers_) return;
   const size_t before = std::exchange(fewest_workers_, workers);
   for (size_t left = std::min(DivideUp(waiting_.size() * (before - workers), before), workers);
@@ -257,9 +259,12 @@ void SegmentPlanner::Split() {
     if (kept == survey.outlook.tasks[index++].units) continue;
     const std::vector<CellRange> units = UnitsOf(task->places());
     if (kept >= units.size() || !MayRedo(*task)) continue;
-    fleet_.host.Log("task_split", "job {:016x}: {} gives up {} of {} cells, at {:.0f}%", job_->id(),
-                    fleet_.roster.Find(task->worker)->name(), task->places_end - units[kept].begin,
-                    task->places().size(), 100 * speeds().DoneBy(*task));
+    const size_t donor = survey.outlook.tasks[index - 1].worker;
+    fleet_.host.Log("task_split", "job {:016x}: {} gives up {} of {} cells, at {:.0f}%: {}",
+                    job_->id(), survey.workers[donor]->name(), task->places_end - units[kept].begin,
+                    task->places().size(), 100 * speeds().DoneBy(*task),
+                    forecaster_.WhySplit(survey, donor));
+    forecaster_.NoteSplit();
     GiveUp(*task, units[kept].begin);
   }
   if (std::ranges::max(splits.taken) == 0) return;
@@ -290,8 +295,8 @@ void SegmentPlanner::StartHeirs(Forecaster::Survey& survey, const Splits& splits
 
 // Once the tasks that are worth waiting for lack none, it is the turn of all others.
 std::vector<uint8_t> SegmentPlanner::WavesNeeded() const {
-  const auto is_new = [now = fleet_.host.Now() - crew_->slack()](const Attempt& attempt) {
-    return now - attempt.begun < kStartPatience;
+  const auto is_new = [now = fleet_.host.Now() - job_workers_->slack()](const Attempt& attempt) {
+    return now - attempt.begun < kStartTimeout;
   };
   std::vector<uint8_t> by_best(job_->waves().count());
   std::vector<uint8_t> by_others(by_best.size());
@@ -299,7 +304,7 @@ std::vector<uint8_t> SegmentPlanner::WavesNeeded() const {
     if (attempt->status.done() || attempt->places().size() == 0) continue;
     const auto& lacks = attempt->status.lacks_wave();
     const bool has_begun = std::cmp_equal(lacks.size(), by_best.size());
-    const bool is_best = (has_begun || is_new(*attempt)) && crew_->Answers(attempt->worker);
+    const bool is_best = (has_begun || is_new(*attempt)) && job_workers_->Answers(attempt->worker);
     std::vector<uint8_t>& needed = is_best ? by_best : by_others;
     if (has_begun) {
       std::ranges::transform(needed, lacks, needed.begin(), std::bit_or());
@@ -345,11 +350,12 @@ void SegmentPlanner::Dispatch(bool may_pull) {
     if (look_at_all) GiveAllWaiting();
   } else {
     bid_.tasks_waiting = may_pull ? waiting_.size() : 0;
-    bid_.workers = crew_->Eligible().size();
-    const bool needs_seats = look_at_all && !waiting_.empty();
-    fleet_.scheduler.Fill(needs_seats ? crew_->Eligible() : std::span<const Member* const>());
+    bid_.workers = job_workers_->Eligible().size();
+    const bool needs_task_slots = look_at_all && !waiting_.empty();
+    fleet_.scheduler.Fill(needs_task_slots ? job_workers_->Eligible()
+                                           : std::span<const Member* const>());
   }
-  if (look_at_all && !crew_->Eligible().empty()) Split();
+  if (look_at_all && !job_workers_->Eligible().empty()) Split();
 }
 
 // The shares of workers that are missing or full are split among the others.
@@ -357,8 +363,8 @@ void SegmentPlanner::GiveAllWaiting() {
   if (waiting_.empty()) return;
   // In rounds, since neighbouring tasks make neighbouring segments.
   for (uint32_t round = 0; round < sizing_.order_tasks_at_once; ++round) {
-    for (const Member* worker : crew_->Eligible()) {
-      if ((*crew_)[worker->id()].tasks[kOrder] <= round) GiveWaiting(*worker);
+    for (const Member* worker : job_workers_->Eligible()) {
+      if ((*job_workers_)[worker->id()].tasks[kOrder] <= round) GiveWaiting(*worker);
     }
   }
   for (const CellRange range : std::exchange(waiting_, {})) open_.insert(range);
@@ -366,7 +372,7 @@ void SegmentPlanner::GiveAllWaiting() {
 }
 
 bool SegmentPlanner::TakeOffer(const Member& worker) {
-  const bool taken = crew_->IsSeated(worker.id()) && GiveWaiting(worker);
+  const bool taken = job_workers_->IsSelected(worker.id()) && GiveWaiting(worker);
   bid_.tasks_waiting = waiting_.size();
   return taken;
 }
@@ -380,14 +386,14 @@ bool SegmentPlanner::GiveWaiting(const Member& worker) {
 bool SegmentPlanner::Give(CellRange range, const Member& worker) {
   const AttemptId attempt = OrderOn(worker.id(), range);
   const auto bytes = static_cast<uint64_t>(cell_bytes_ * range.size());
-  if (attempts_->Has(attempt) || !crew_->room().Has(attempt.worker, bytes)) return false;
-  crew_->room().Take(attempt.worker, bytes);
+  if (attempts_->Has(attempt) || !job_workers_->room().Has(attempt.worker, bytes)) return false;
+  job_workers_->room().Take(attempt.worker, bytes);
   Start(attempt);
   return true;
 }
 
 void SegmentPlanner::Start(AttemptId attempt) {
-  // Tasks in waves leave some memory to other jobs, and so all the seats.
+  // Tasks in waves leave some memory to other jobs, and so all the task slots.
   attempts_->Start(attempt, {},
                    job_->has_waves() ? nullptr : fleet_.scheduler.Take(bid_, attempt.worker));
 }

@@ -1,7 +1,7 @@
 // Sees to it that every wanted cell is in exactly one segment, on a worker that answers.
 //
-// Each range is given out once, when the scheduler offers a seat, or in waves all at once. From
-// then on a place has at most one task that owns it. Places change hands only by a split
+// Each range is given out once, when the scheduler offers a task slot, or in waves all at once.
+// From then on a place has at most one task that owns it. Places change hands only by a split
 // (splits.h), which also deals out those whose owner or holder is gone.
 //
 // Its ranges are of places (shuffle/deal.h), where nothing else is said.
@@ -14,8 +14,8 @@
 #include <vector>
 
 #include "cluster/coordinator/driver/attempts.h"
-#include "cluster/coordinator/driver/crew.h"
 #include "cluster/coordinator/driver/forecaster.h"
+#include "cluster/coordinator/driver/job_workers.h"
 #include "cluster/coordinator/driver/made_segments.h"
 #include "cluster/coordinator/driver/plan.h"
 #include "cluster/coordinator/driver/sizing.h"
@@ -34,12 +34,13 @@ struct SegmentGoal {
 class SegmentPlanner {
  public:
   // Keeps the segments, and the tasks under way, that the surveys show.
-  SegmentPlanner(Fleet fleet, Crew& crew, Attempts& attempts, const Sizing& sizing,
+  SegmentPlanner(Fleet fleet, JobWorkers& job_workers, Attempts& attempts, const Sizing& sizing,
                  const pb::ExchangeJob& job, SegmentGoal goal,
                  const std::vector<WorkerSurvey>& surveys, double cell_bytes);
 
   void Dispatch(bool may_pull);
   void Ended(Attempt& attempt);
+  void NoteRunEnded(const Attempt& attempt) { forecaster_.NoteRunEnded(attempt); }
 
   // Measures the workers' speeds, and returns the workers that should get no more tasks.
   std::set<WorkerId> Measure(bool runs_missing);
@@ -100,7 +101,7 @@ class SegmentPlanner {
   void Start(AttemptId attempt);
 
   Fleet fleet_;
-  Crew* crew_;
+  JobWorkers* job_workers_;
   Attempts* attempts_;
   const pb::ExchangeJob* job_;
   Sizing sizing_;
@@ -108,7 +109,7 @@ class SegmentPlanner {
   double cell_bytes_;  // What a cell takes on disk, about.
   uint32_t cells_wanted_;
   uint32_t task_cells_ = 1;  // Of the largest of the goal's ranges.
-  size_t fewest_workers_ = crew_->Eligible().size();
+  size_t fewest_workers_ = job_workers_->Eligible().size();
   uint64_t cells_moved_ = 0;
 
   MadeSegments made_;

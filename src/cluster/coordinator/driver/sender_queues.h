@@ -19,7 +19,8 @@ class SenderQueues {
   struct Report {
     WorkerId worker;
     double queued = 0;
-    double sent = 0;  // Since the job began.
+    double sent = 0;    // Since the job began.
+    double coming = 0;  // Beside `queued`: the blocks that it is copying for open waves.
   };
 
   explicit SenderQueues(uint32_t stripe_slots) : stripe_slots_(stripe_slots) {}
@@ -38,16 +39,28 @@ class SenderQueues {
   // Whether moving a slot of this load is worth one more run. A light one needs a wider gap.
   [[nodiscard]] bool IsClearlyQuicker(WorkerId one, WorkerId other, double slot_load = 1) const;
 
+  // Whether moving a block is worth reading it from its source, which may take as much of the
+  // receiver's link as the block would on its way out. The receiver must lately have run out of
+  // work. Unless it `has_joined`, it must also be quick, and the gap wider than chance or a stall
+  // gives.
+  [[nodiscard]] bool IsWorthCopying(WorkerId from, WorkerId to, bool has_joined) const;
+
+  // Whether any sender has lately run out of work.
+  [[nodiscard]] bool has_spare() const { return has_spare_; }
+
  private:
   struct Sender {
     double queued = 0;
     double sent = 0;
     double sent_lately = 0;
-    double speed = 1;  // The mean is 1.
+    double speed = 1;          // The mean is 1.
+    uint32_t waves_spare = 0;  // For which it still counts as having run out of work.
   };
 
   double stripe_slots_;
   double usual_waves_ = 0;
+  bool has_spare_ = false;
+  double usually_sent_ = 0;  // Lately.
   boost::unordered_flat_map<uint64_t, Sender> senders_;
 };
 

@@ -58,25 +58,25 @@ Task<> AskHolder(Fleet fleet, const Errand& errand, pb::Peer holder, Duration ti
   }
 }
 
-Task<> ThrowOnceUnwell(Fleet fleet, WorkerId holder, Duration patience) {
-  co_await fleet.host.Sleep(patience);
-  fleet.roster.Doubt(holder);
-  const Member& member = *fleet.roster.Find(holder);
+Task<> ThrowOnceUnwell(Fleet fleet, WorkerId holder, Duration timeouts) {
+  co_await fleet.host.Sleep(timeouts);
+  fleet.membership.Doubt(holder);
+  const Member& member = *fleet.membership.Find(holder);
   while (fleet.IsAtHand(member) && !member.disk_fails()) {
     co_await fleet.host.Sleep(kPauseBeforeRetry);
   }
   throw Error(ErrorKind::kUnavailable, "{} is silent, or its disk fails", member.name());
 }
 
-Task<> FindCuts(Fleet fleet, const Errand& errand, CutPatience patience,
+Task<> FindCuts(Fleet fleet, const Errand& errand, CutTimeouts timeouts,
                 const HolderFailed& failed) {
   const Semaphore::Permit turn = co_await errand.turns->Acquire();
   const pb::Blob& first = errand.segments.front().segment->blob();
-  Failover failover(first.name(), fleet.roster.Holders(first),
-                    {.stall = patience.if_well / 4, .silence = patience.if_well});
+  Failover failover(first.name(), fleet.membership.Holders(first),
+                    {.stall = timeouts.if_well / 4, .silence = timeouts.if_well});
   const auto ask = [&](const pb::Peer& holder, Duration timeout) {
     return Race(fleet.host, AskHolder(fleet, errand, holder, timeout),
-                ThrowOnceUnwell(fleet, WorkerId(holder.id()), patience.if_unwell));
+                ThrowOnceUnwell(fleet, WorkerId(holder.id()), timeouts.if_unwell));
   };
   if ((co_await Try(failover.Run(ask))).ok()) co_return;
   for (const auto [segment, cuts] : errand.segments) {
@@ -160,7 +160,7 @@ std::vector<pb::Shard> JoinSlices(std::span<const pb::Segment> segments,
 }  // namespace
 
 Task<std::optional<std::vector<pb::Shard>>> ShardCutter::Cut(std::span<const pb::Segment> segments,
-                                                             uint64_t shards, CutPatience patience,
+                                                             uint64_t shards, CutTimeouts timeouts,
                                                              HolderFailed failed) {
   Host& host = fleet_.host;
   std::vector<Errand> errands;
@@ -170,9 +170,9 @@ Task<std::optional<std::vector<pb::Shard>>> ShardCutter::Cut(std::span<const pb:
     errands = PlanErrands(segments, cuts_);
   });
   const size_t at_once =
-      std::clamp(fleet_.roster.members().size(), kErrandsAtOnceMin, kErrandsAtOnceMax);
+      std::clamp(fleet_.membership.members().size(), kErrandsAtOnceMin, kErrandsAtOnceMax);
   co_await ForEach(host, errands.size(), at_once, [&](size_t index) {
-    return FindCuts(fleet_, errands[index], patience, failed);
+    return FindCuts(fleet_, errands[index], timeouts, failed);
   });
   if (!std::ranges::all_of(cuts_, [](const CutsInSegment& one) { return one.left().empty(); })) {
     co_return std::nullopt;

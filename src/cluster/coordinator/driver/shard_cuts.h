@@ -18,7 +18,7 @@ namespace eshuf {
 
 using HolderFailed = std::function<void(const pb::Segment&, WorkerId holder)>;
 
-struct CutPatience {
+struct CutTimeouts {
   Duration if_well;    // For so long a holder may get no further.
   Duration if_unwell;  // So long a call may take if its holder is silent, or has a failing disk.
 };
@@ -40,10 +40,10 @@ class ShardCutter {
  public:
   explicit ShardCutter(Fleet fleet) : fleet_(fleet) {}
 
-  // No value if some segment's holders all failed, or outlasted the patience. `failed` hears of
+  // No value if some segment's holders all failed, or outlasted the timeout. `failed` hears of
   // each that did.
   Task<std::optional<std::vector<pb::Shard>>> Cut(std::span<const pb::Segment> segments,
-                                                  uint64_t shards, CutPatience patience,
+                                                  uint64_t shards, CutTimeouts timeouts,
                                                   HolderFailed failed);
 
   // Frees what it keeps, which for a large epoch takes too long for the event loop.

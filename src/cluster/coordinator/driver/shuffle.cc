@@ -21,14 +21,15 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kCutPatienceMax = 60s;
+constexpr Duration kCutTimeoutMax = 12 * kCallTimeout;
 constexpr int kSlacksForCopies = 30;
-constexpr std::array<Duration, 3> kSurveyPatiences{2s, 10s, 60s};
+constexpr std::array<Duration, 3> kSurveyTimeouts{kLookupTimeout, 2 * kCallTimeout,
+                                                  12 * kCallTimeout};
 
-Task<> SurveyOne(Fleet fleet, const pb::SurveyJob& request, Duration patience, WorkerSurvey& survey,
+Task<> SurveyOne(Fleet fleet, const pb::SurveyJob& request, Duration timeout, WorkerSurvey& survey,
                  std::vector<WorkerSurvey*>& unanswered) {
-  Result<pb::JobSurvey> found = co_await Try(
-      fleet.rpc.Ask<pb::JobSurvey>(survey.worker->peer(), request, patience + fleet.slack()));
+  Result<pb::JobSurvey> found =
+      co_await Try(fleet.rpc.Ask<pb::JobSurvey>(survey.worker->peer(), request, timeout));
   if (found.ok()) {
     survey.found = std::move(found.value());
   } else if (fleet.IsAtHand(*survey.worker)) {
@@ -36,11 +37,12 @@ Task<> SurveyOne(Fleet fleet, const pb::SurveyJob& request, Duration patience, W
   }
 }
 
-// What a worker does not show is made again. So if most are slow to answer, all get more time.
+// What a worker does not show is made again. So if most are slow to answer, all get more time. But
+// a worker that stalls cannot have more work to show than the job has had time for.
 Task<std::vector<WorkerSurvey>> SurveyWorkers(Fleet fleet, const ShuffleSpec& spec) {
-  co_await fleet.roster.Settled();
+  co_await fleet.membership.Settled();
   std::vector<WorkerSurvey> surveys;
-  for (const auto& [id, member] : fleet.roster.members()) {
+  for (const auto& [id, member] : fleet.membership.members()) {
     if (fleet.IsAtHand(member)) surveys.push_back({.worker = &member});
   }
   pb::SurveyJob request;
@@ -49,12 +51,13 @@ Task<std::vector<WorkerSurvey>> SurveyWorkers(Fleet fleet, const ShuffleSpec& sp
   std::vector<WorkerSurvey*> unanswered;
   unanswered.reserve(surveys.size());
   for (WorkerSurvey& survey : surveys) unanswered.push_back(&survey);
-  for (const Duration patience : kSurveyPatiences) {
+  for (const Duration timeout : kSurveyTimeouts) {
     const std::vector<WorkerSurvey*> asked = std::exchange(unanswered, {});
+    const Duration for_stalls = std::min(fleet.slack(), spec.age);
     co_await ForEach(fleet.host, asked.size(), asked.size(), [&](size_t index) {
-      return SurveyOne(fleet, request, patience, *asked[index], unanswered);
+      return SurveyOne(fleet, request, timeout + for_stalls, *asked[index], unanswered);
     });
-    if (patience == kSurveyPatiences.front() && 2 * unanswered.size() <= surveys.size()) break;
+    if (timeout == kSurveyTimeouts.front() && 2 * unanswered.size() <= surveys.size()) break;
   }
   co_return surveys;
 }
@@ -114,9 +117,9 @@ class Shuffler {
     CopyGoal goal;
     if (spec_->copy_goal) goal = co_await spec_->copy_goal(segments_.size());
     // Among slow workers, a copy that fails says little of its source.
-    const Duration patience = std::min(exchange_time_, kSlacksForCopies * driver_.slack());
+    const Duration timeout = std::min(exchange_time_, kSlacksForCopies * driver_.slack());
     const HolderFailed failed = std::bind_front(&Shuffler::DropHolder, this);
-    if (!co_await replicator_.Run(segments_, goal, patience, failed)) co_return false;
+    if (!co_await replicator_.Run(segments_, goal, timeout, failed)) co_return false;
     shards_.reset();
     co_await Race(fleet_.host, Cut(), driver_.UntilIncomplete());
     co_return shards_.has_value();
@@ -152,17 +155,17 @@ class Shuffler {
       AddTo(all, each.records(), each.bytes());
     }
     const uint64_t count = spec_->shards.value_or(DefaultShardCount(all.records(), all.bytes()));
-    const HolderFailed failed = [this, patience = cut_patience_](const pb::Segment& segment,
-                                                                 WorkerId holder) {
-      cut_patience_ = std::min(2 * patience, kCutPatienceMax);  // The next may be no quicker.
+    const HolderFailed failed = [this, timeout = cut_timeout_](const pb::Segment& segment,
+                                                               WorkerId holder) {
+      cut_timeout_ = std::min(2 * timeout, kCutTimeoutMax);  // The next may be no quicker.
       DropHolder(segment, holder);
     };
     // To make a holder's segments again takes another reading of the input, so that is worth
     // waiting.
-    const Duration least = cut_patience_ + driver_.slack();
-    const CutPatience patience{.if_well = (2 * least) + std::min(exchange_time_, kCutPatienceMax),
-                               .if_unwell = least};
-    shards_ = co_await cutter_.Cut(segments_, count, patience, failed);
+    const Duration least = cut_timeout_ + driver_.slack();
+    const CutTimeouts timeout{.if_well = (2 * least) + std::min(exchange_time_, kCutTimeoutMax),
+                              .if_unwell = least};
+    shards_ = co_await cutter_.Cut(segments_, count, timeout, failed);
   }
 
   void AddHolder(const pb::Segment& segment, WorkerId holder) {
@@ -180,7 +183,7 @@ class Shuffler {
     std::set<WorkerId>& let_go = progress_->let_go;
     while (true) {
       co_await fleet_.host.Sleep(kHeartbeatInterval);
-      for (const auto& [id, member] : fleet_.roster.members()) {
+      for (const auto& [id, member] : fleet_.membership.members()) {
         if (member.takes_work()) let_go.erase(id);
         if (member.duty == Duty::kLeaves && member.live && !let_go.contains(id) &&
             !driver_.HasTasksOn(id) && !keeper_.DependsOn(id)) {
@@ -199,7 +202,7 @@ class Shuffler {
     std::vector<WorkerId> silent;  // They may have answered the job, though they are not heard.
     for (const WorkerId holder : HoldersOf(segment.blob())) {
       if (let_go.contains(holder)) continue;
-      (fleet_.IsAtHand(*fleet_.roster.Find(holder)) ? at_hand : silent).push_back(holder);
+      (fleet_.IsAtHand(*fleet_.membership.Find(holder)) ? at_hand : silent).push_back(holder);
     }
     const std::vector<WorkerId>& holders = at_hand.empty() ? silent : at_hand;
     if (holders.empty()) {
@@ -219,7 +222,7 @@ class Shuffler {
   ShardCutter cutter_{fleet_};
   std::vector<pb::Segment> segments_;
   std::optional<std::vector<pb::Shard>> shards_;
-  Duration cut_patience_ = 2s;
+  Duration cut_timeout_ = kLookupTimeout;
   Duration exchange_time_{};
 };
 
@@ -227,7 +230,7 @@ class Shuffler {
 // this is one of its own.
 Task<uint64_t> CountRecords(Fleet fleet, const ShuffleSpec& spec, ShuffleProgress& progress) {
   Plan plan = co_await MakePlan(fleet, spec, progress);
-  plan.slots.AskForWitnesses(spec.names);
+  plan.slots.AskForAudits(spec.names);
   plan.job.set_id(fleet.host.Random());
   ExchangeDriver driver(fleet, plan, {}, {});
   co_await driver.Run(progress);
@@ -257,10 +260,10 @@ Task<> Shuffle(Fleet fleet, ShuffleSpec spec, ShuffleProgress& progress, EpochCo
   std::vector<WorkerSurvey> surveys;
   if (spec.resumed) surveys = co_await SurveyWorkers(fleet, spec);
   Plan plan = co_await MakePlan(fleet, spec, progress);
-  plan.slots.AskForWitnesses(spec.names);
+  plan.slots.AskForAudits(spec.names);
   PlanWaves(fleet, surveys, plan);
   if (fleet.host.priority() == Priority::kInteractive && spec.crowded)
-    fleet.roster.MakeWayForSmallJob();
+    fleet.membership.MakeWayForSmallJob();
   pb::Epoch epoch =
       co_await ExchangeAndCheck(fleet, spec, std::move(plan), std::move(surveys), progress);
   co_await commit(std::move(epoch));

@@ -15,6 +15,7 @@
 #include "cluster/coordinator/documents/fleet.h"
 #include "cluster/coordinator/documents/packed.h"
 #include "cluster/coordinator/replicas/blocks_wanted.h"
+#include "cluster/coordinator/replicas/cache_source.h"
 #include "cluster/protocol/awaited_input.pb.h"
 #include "cluster/protocol/exchange_pace.pb.h"
 #include "cluster/protocol/ids.h"
@@ -60,6 +61,7 @@ struct ShuffleSpec {
 
   Rereader reread;  // For blocks that no worker shows. It may be empty. So may the next.
   DocumentFinder find_document;
+  CacheSources caches;
 
   // From ChooseCells. Store it with the job, so that the next driver can keep this one's work.
   uint32_t cells = 0;
@@ -75,6 +77,7 @@ struct ShuffleSpec {
 
   // Whether an earlier driver may have left work with the workers.
   bool resumed = false;
+  Duration age{};  // Since it was submitted, by the clocks of two coordinators.
 
   // Whether other jobs keep the workers busy, so that this one should be cheap rather than quick.
   bool crowded = false;
@@ -103,7 +106,7 @@ struct ShuffleProgress {
 };
 
 // Into how many cells to cut the key space for this much data on today's workers.
-uint32_t ChooseCells(const Roster& roster, uint64_t records, uint64_t bytes);
+uint32_t ChooseCells(const Membership& membership, uint64_t records, uint64_t bytes);
 
 // Makes an epoch the job's output. Its segments tile the key space, their keys ascend, their copies
 // are synced, and their digest is the input's.

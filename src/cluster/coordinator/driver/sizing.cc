@@ -38,7 +38,7 @@ constexpr uint64_t kPartitionBytesAmple = 256 * kMiB;
 constexpr uint64_t kScansAtOnceMin = 3;
 
 // With fewer tasks at once, a host's link, cores and disk take turns in standing idle.
-constexpr uint32_t kSeatedMin = 4;
+constexpr uint32_t kSelectedPerHostMin = 4;
 
 constexpr uint64_t kWorkBytesForEachSmallByte = 64;
 constexpr uint64_t kWorkersForSmallJobMax = 800;  // A job with more blocks has pulls under 12 kB.
@@ -147,25 +147,25 @@ bool IsSmallJob(uint64_t bytes, uint64_t workers, uint64_t work_bytes_each) {
   return bytes <= std::max(kAlwaysSmallBytes, work_bytes / kWorkBytesForEachSmallByte);
 }
 
-std::vector<const Member*> WorkersAtHand(const Roster& roster) {
-  std::vector<const Member*> workers = roster.UsableOrStalling();
+std::vector<const Member*> WorkersAtHand(const Membership& membership) {
+  std::vector<const Member*> workers = membership.UsableOrStalling();
   const size_t usable = std::ranges::count_if(workers, &Member::live);
   if (workers.size() <= 2 * usable) workers.resize(usable);
   return workers;
 }
 
-std::vector<const Member*> KeepSeated(std::vector<const Member*> workers) {
+std::vector<const Member*> SelectWithinCores(std::vector<const Member*> workers) {
   std::map<std::string_view, uint64_t> on_host;
   std::erase_if(workers, [&](const Member* worker) {
     const uint32_t cores = worker->heartbeat.host_cores();
-    return cores != 0 && ++on_host[worker->host()] > std::max(cores, kSeatedMin);
+    return cores != 0 && ++on_host[worker->host()] > std::max(cores, kSelectedPerHostMin);
   });
   return workers;
 }
 
-Sizing SizeJob(const Roster& roster, uint64_t records, uint64_t bytes, bool crowded) {
+Sizing SizeJob(const Membership& membership, uint64_t records, uint64_t bytes, bool crowded) {
   Setting job{.input_bytes = bytes, .order_bytes = OrderBytes(records, bytes), .crowded = crowded};
-  for (const Member* worker : WorkersAtHand(roster)) {
+  for (const Member* worker : WorkersAtHand(membership)) {
     ++job.holders;
     const WorkerMemory memory =
         MemoryOfWorker(worker->heartbeat.memory_bytes(), worker->heartbeat.url());
@@ -175,15 +175,16 @@ Sizing SizeJob(const Roster& roster, uint64_t records, uint64_t bytes, bool crow
     job.link_users = std::max<uint64_t>(job.link_users, worker->heartbeat.link_users());
   }
   if (job.holders == 0) throw Error(ErrorKind::kUnavailable, "no worker is live");
-  const std::vector<const Member*> seated = KeepSeated(WorkersAtHand(roster));
-  job.workers = seated.size();
-  const uint64_t on_time = std::ranges::count(seated, false, &Member::late);
+  const std::vector<const Member*> selected = SelectWithinCores(WorkersAtHand(membership));
+  job.workers = selected.size();
+  const uint64_t on_time = std::ranges::count(selected, false, &Member::late);
 
   Sizing sizing{.memory = job.memory,
                 .cores = job.cores,
                 .workers_on_time = 2 * on_time > job.workers ? on_time : job.workers,
                 .share_bytes = job.share(),
-                .crowded = crowded};
+                .crowded = crowded,
+                .link_users = job.link_users};
   SizePartitions(job, sizing);
   job.runs = job.order_bytes / sizing.partition_bytes_max;
   sizing.order_tasks = OrderTasks(job);
@@ -193,8 +194,8 @@ Sizing SizeJob(const Roster& roster, uint64_t records, uint64_t bytes, bool crow
   return sizing;
 }
 
-uint32_t ChooseCells(const Roster& roster, uint64_t records, uint64_t bytes) {
-  const Sizing sizing = SizeJob(roster, records, bytes, /*crowded=*/false);
+uint32_t ChooseCells(const Membership& membership, uint64_t records, uint64_t bytes) {
+  const Sizing sizing = SizeJob(membership, records, bytes, /*crowded=*/false);
   // Every partition task keeps a mark and a count for each cell. They take a tenth of its memory at
   // most, or a quarter if each order task could not otherwise have a cell.
   const uint64_t cells_max = std::min(sizing.memory.WorkBytes() / 48, uint64_t{1} << 22);

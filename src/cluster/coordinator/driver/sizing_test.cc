@@ -26,9 +26,9 @@ TEST_P(Sizes, KeepTheTasksOfAWorkerWithinItsMemory) {
     job.set_bytes(records * record_bytes);
     for (const bool crowded : {false, true}) {
       SCOPED_TRACE(fmt::format("{} records, crowded: {}", records, crowded));
-      const Sizing sizing = SizeJob(cluster.roster, records, job.bytes(), crowded);
+      const Sizing sizing = SizeJob(cluster.membership, records, job.bytes(), crowded);
       ASSERT_GT(sizing.order_tasks, 0);
-      EXPECT_GE(ChooseCells(cluster.roster, records, job.bytes()), sizing.order_tasks);
+      EXPECT_GE(ChooseCells(cluster.membership, records, job.bytes()), sizing.order_tasks);
       job.set_cells(sizing.order_tasks);
       EXPECT_LE(sizing.order_tasks_at_once * OrderBytesMin(), room);
       EXPECT_LE(sizing.order_tasks_at_once * OrderBytesWanted(job, 1), room);
@@ -50,7 +50,7 @@ TEST(Sizing, OnlySmallJobsHaveSmallTasks) {
     pb::ExchangeJob job;
     job.set_records(bytes / 300);
     job.set_bytes(bytes);
-    job.set_cells(SizeJob(cluster.roster, job.records(), bytes, crowded).order_tasks);
+    job.set_cells(SizeJob(cluster.membership, job.records(), bytes, crowded).order_tasks);
     return IsSmallTask(kMemory, OrderBytesWanted(job, 1));
   };
   for (const bool crowded : {false, true}) {
@@ -63,7 +63,8 @@ TEST(Sizing, PullsGrowWithAJobsBytes) {
   TestFleet cluster;
   for (uint64_t id = 1; id <= 800; ++id) cluster.AddWorker(WorkerId(id), 64'000'000, 1, 8);
   for (uint64_t bytes = 500'000'000; bytes < 100'000'000'000; bytes *= 3) {
-    EXPECT_LT(SizeJob(cluster.roster, bytes / 300, bytes, true).order_tasks, bytes / 15'000'000);
+    EXPECT_LT(SizeJob(cluster.membership, bytes / 300, bytes, true).order_tasks,
+              bytes / 15'000'000);
   }
 }
 
@@ -82,7 +83,7 @@ TEST(Sizing, TasksGrowOnlyAsFarAsTheirPiecesNeed) {
   for (const Case one : {Case{kTerabyte / 2, 9000, 8, 9}, Case{12 * kTerabyte, 14'000, 4, 7},
                          Case{120 * kTerabyte, 3000, 3, 3}}) {
     SCOPED_TRACE(one.bytes);
-    const Sizing sizing = SizeJob(cluster.roster, one.bytes / 300, one.bytes, false);
+    const Sizing sizing = SizeJob(cluster.membership, one.bytes / 300, one.bytes, false);
     EXPECT_GE(sizing.partition_bytes_max / sizing.order_tasks, one.piece_bytes_min);
     EXPECT_EQ(sizing.partition_tasks_at_once, one.scans_at_once);
     EXPECT_GE(sizing.order_tasks_at_once, one.orders_at_once_min);
@@ -100,7 +101,7 @@ TEST(Sizing, AWorkerAloneOnItsLinkGetsMoreAndSmallerTasks) {
     TestFleet cluster;
     for (uint64_t id = 1; id <= 160; ++id)
       cluster.AddWorker(WorkerId(id), 64'000'000, 1, workers_per_machine);
-    return SizeJob(cluster.roster, 32'000'000, 9'600'000'000, crowded).order_tasks / 160;
+    return SizeJob(cluster.membership, 32'000'000, 9'600'000'000, crowded).order_tasks / 160;
   };
   EXPECT_EQ(tasks_each(1, false), 12);
   EXPECT_EQ(tasks_each(8, false), 3);
@@ -111,17 +112,18 @@ TEST(Sizing, HalfOfTheTasksThatAWorkersCoresCanUsePullAtOnce) {
   for (const uint32_t cores : {4, 8, 16, 32}) {
     TestFleet cluster;
     cluster.AddWorker(WorkerId(1), 16 * kGiB, cores);
-    EXPECT_EQ(SizeJob(cluster.roster, 20'000'000, 6'000'000'000, false).pulling_tasks, cores / 2);
+    EXPECT_EQ(SizeJob(cluster.membership, 20'000'000, 6'000'000'000, false).pulling_tasks,
+              cores / 2);
   }
 }
 
 TEST(Sizing, FollowsTheSmallestWorkerAndNeedsOne) {
   TestFleet cluster;
-  EXPECT_THROW(SizeJob(cluster.roster, 1, 1, false), Error);
+  EXPECT_THROW(SizeJob(cluster.membership, 1, 1, false), Error);
   cluster.AddWorker(WorkerId(1), kGiB);
   cluster.AddWorker(WorkerId(2), 64'000'000);
   cluster.AddWorker(WorkerId(3), kGiB);
-  EXPECT_EQ(SizeJob(cluster.roster, 1, 1, false).memory.total_bytes, 64'000'000);
+  EXPECT_EQ(SizeJob(cluster.membership, 1, 1, false).memory.total_bytes, 64'000'000);
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
 #include <utility>
 
 #include "cluster/protocol/timing.h"
@@ -15,9 +14,9 @@ namespace {
 constexpr double kStallSpeed = 0.25;
 
 // Waiting costs little while the job has far to go. A stall may last this share of the time left.
-constexpr double kPatienceShare = 0.2;
+constexpr double kTimeoutShare = 0.2;
 
-// A stall that has outlasted the patience is expected to last so many times as long again. A worker
+// A stall that has outlasted the timeout is expected to last so many times as long again. A worker
 // that answers is more likely to get on than a silent one.
 constexpr double kStallGrowth = 3;
 constexpr double kSilenceGrowth = 8;
@@ -26,9 +25,15 @@ constexpr double kSilenceGrowth = 8;
 constexpr double kUsualQuantile = 0.67;
 
 // A worker may be so many standard errors quicker than it has seemed.
-constexpr double kErrorsMax = 3;
+constexpr double kErrorsMax = 2;
 
-constexpr double kSmallShare = 0.85;
+// A speed is remembered for this share of the time left. The first pulls mislead, so that is at
+// most this share of the time for which it has been measured.
+constexpr double kHorizonRemembered = 0.5;
+constexpr double kAgeRemembered = 0.7;
+
+// A worker that has done fewer steps in that time could not be told from a quick one.
+constexpr double kStepsRemembered = 4;
 
 // A stall is remembered for so many times its length.
 constexpr double kStallMemory = 30;
@@ -42,6 +47,9 @@ constexpr double kStuckShare = 0.25;
 
 // A worker that is nearly always idle cannot show how much quicker than the median it is.
 constexpr double kSpeedupMax = 3;
+
+// Beyond this, most workers wait for a few, and what they get done says little.
+constexpr double kUsualIdleMax = 0.5;
 
 // Beside other jobs, a worker's speed varies with whatever else its machine has been given.
 constexpr double kCrowdSpread = 2;
@@ -77,6 +85,8 @@ Speeds::Effort Speeds::Effort::Plus(const Effort& more, double share_kept) const
           .seconds_squared = (squared * seconds_squared) + more.seconds_squared,
           .products = (squared * products) + more.products};
 }
+
+double Speeds::Effort::IdleShare() const { return idle / (idle + seconds + kMargin); }
 
 double Speeds::Effort::Error() const {
   const double speed = Speed();
@@ -121,7 +131,6 @@ void Speeds::Note(const Attempt& attempt) {
   if (attempt.started || status.done()) {
     news.seconds_idle = std::max(std::min(news.seconds_idle.value_or(idle), idle), 0.0);
   }
-  news.share += seen->done < 1 ? end - attempt.range.begin : 0;
   news.awaits_sources |= !status.stuck_on().empty();
   news.has_work_left |= gain > 0 || seen->done < 1;
 }
@@ -130,17 +139,6 @@ void Speeds::NoteEnded(const Attempt& attempt) {
   if (attempt.failure) return;
   any_delivered_ = true;
   Note(attempt);
-}
-
-// Small pulls spend most of their time as requests, so a worker with a small share seems busy at
-// any rate. While it gets the waves as quickly as the others, it shows only that it is no slower
-// than it was. Otherwise each split would call for the next.
-double Speeds::BusyAtMost(const Track& track, double cells) const {
-  const bool keeps_up =
-      work_.visible_share == 1 && track.share < kSmallShare * usual_share_ &&
-      track.recent.Speed() * usual_share_ > kSmallShare * usual_rate_ * track.share;
-  const double before = track.usual.cells > 0 ? std::min(track.usual.Speed(), median_) : median_;
-  return keeps_up && cells > 0 ? cells / before : std::numeric_limits<double>::infinity();
 }
 
 // A silence puts a worker behind, but says nothing of its speed. Nor does a wait for memory.
@@ -158,20 +156,21 @@ void Speeds::Count(WorkerId worker, Track& track, const News& news, const Settin
                       (news.awaits_sources && news.cells == 0 ? kStuckShare : 1);
   const double explained = track.usual.cells > 0 ? news.cells / track.usual.Speed() : 0;
   if (news.has_work_left) {
-    track.share = news.share;
-    track.recent =
-        track.recent.Plus({.cells = news.cells, .seconds = passed}, std::exp(-passed / kMemoryMin));
-    const double counted =
-        std::min({busy, std::max(explained, kAnswerTime), BusyAtMost(track, news.cells)});
+    const double counted = std::min(busy, std::max(explained, kAnswerTime));
     const double idle = std::min(*news.seconds_idle, passed);
     track.lately =
         track.lately.Plus(counted < busy ? Effort{.cells = news.cells, .seconds = counted}
                                          : Effort::Of(news.cells, busy, idle));
   }
   track.stall += busy;
-  const double memory = (setting.horizon / 3) + (kTimesPlausibleMax * usual_stall_);
-  track.usual = track.usual.Plus(
-      {}, std::exp(-(news.cells > 0 ? passed : busy) / std::max(memory, kMemoryMin)));
+  track.age += passed;
+  const double speed = track.usual.Speed();
+  const double for_steps = speed > 0 ? kStepsRemembered * work_.step / speed : 0;
+  const double memory =
+      std::min(std::max({kHorizonRemembered * setting.horizon, kMemoryMin, for_steps}),
+               (kAgeRemembered * track.age) + kAnswerTime) +
+      (kTimesPlausibleMax * usual_stall_);
+  track.usual = track.usual.Plus({}, std::exp(-(news.cells > 0 ? passed : busy) / memory));
   const Effort all = track.Total();
   if (track.lately.cells <= kStallSpeed * all.Speed() * track.lately.seconds) return;
   track.longest =
@@ -209,52 +208,56 @@ void Speeds::Compare(const Setting& setting) {
   if (tracks_.empty()) return;
   std::vector<double> speeds;
   std::vector<double> stalls;
-  std::vector<double> shares;
-  std::vector<double> rates;
+  std::vector<double> idle;
   double plausible = Seconds(work_.stall_guess);
   for (const auto& [worker, track] : tracks_) {
-    if (const double speed = track.Total().Speed(); speed > 0) speeds.push_back(speed);
-    shares.push_back(track.share);
-    rates.push_back(track.recent.Speed());
+    // A stalled worker's speed falls towards 0. As the median it would make every heir seem slower
+    // than waiting for it.
+    const double speed = track.Total().Speed();
+    if (speed > 0 && !stalled_.contains(WorkerId(worker))) speeds.push_back(speed);
+    idle.push_back(track.Total().IdleShare());
     stalls.push_back(std::max(track.longest, track.stall + track.silence));
     plausible = std::max(plausible, track.longest);
   }
-  usual_share_ = Quantile(std::move(shares), kUsualQuantile);
-  usual_rate_ = Quantile(std::move(rates), kUsualQuantile);
+  usual_idle_ = std::min(Quantile(std::move(idle), 0.5), kUsualIdleMax);
   if (!speeds.empty()) median_ = Quantile(std::move(speeds), 0.5);
   usual_stall_ = tracks_.size() > 1 ? std::min(Quantile(std::move(stalls), kUsualQuantile),
                                                kTimesPlausibleMax * plausible)
                                     : tracks_.begin()->second.longest;
   const bool is_known = any_delivered_ || work_.visible_share == 1;
   const double usual = std::max(usual_stall_, is_known ? 0 : Seconds(work_.stall_guess));
-  patience_ = (1.5 * usual * (crowded_ ? kCrowdSpread : 1)) + kMargin + setting.slack +
-              (kPatienceShare * setting.horizon);
+  timeout_ = (1.5 * usual * (crowded_ ? kCrowdSpread : 1)) + kMargin + setting.slack +
+             (kTimeoutShare * setting.horizon);
   stalled_.clear();
   for (const auto& [worker, track] : tracks_) {
-    if (track.stall + track.silence > patience_) stalled_.emplace(worker);
+    if (track.stall + track.silence > timeout_) stalled_.emplace(worker);
   }
 }
 
-// Progress comes in bursts between stalls. A speed is the less certain the more its worker has been
-// idle, and the part of a task that does not show is a guess.
+// Progress comes in bursts between stalls, and the part of a task that does not show is a guess.
+// All tasks wait for senders at times, so only a worker that waits more than most could do more.
 Speeds::Forecast Speeds::Of(WorkerId worker) const {
   const auto found = tracks_.find(worker);
   const Track none;
   const Track& track = found != tracks_.end() ? found->second : none;
   const Effort total = track.Total();
   const double doubt = kMargin + usual_stall_;
-  const double idle_share = total.idle / (total.idle + total.seconds + kMargin);
-  double speed = std::clamp((total.cells + (median_ * doubt)) / (total.seconds + doubt),
-                            median_ / 1e6, kSpeedupMax * median_);
-  if (speed > median_ && speed < median_ * (1 + idle_share)) speed = median_;
+  const double guessed = work_.visible_share == 1 ? doubt * doubt / (doubt + total.seconds) : doubt;
+  const double capacity =
+      std::clamp((total.cells + (median_ * guessed)) / (total.seconds + guessed), median_ / 1e6,
+                 kSpeedupMax * median_);
+  const double busy_share = 1 - std::min(total.cells > 0 ? total.IdleShare() : 1, usual_idle_);
+  const double speed = capacity * busy_share;
   double most = kSpeedupMax * median_;
   if (total.seconds > doubt) {
+    const double step = work_.step * std::min(capacity / median_, 1.0);
     const double error = work_.visible_share == 1 ? kErrorsMax * total.Error() : 0;
-    most = (total.cells + std::max(error, work_.step)) / (total.seconds - doubt) * (1 + idle_share);
+    most = busy_share * (total.cells + std::max(error, step)) / (total.seconds - doubt);
   }
   const double spread = (2 - work_.visible_share) * (crowded_ ? kCrowdSpread : 1);
-  const double overdue = std::max(track.stall + track.silence - patience_, 0.0);
-  return {.speed = speed,
+  const double overdue = std::max(track.stall + track.silence - timeout_, 0.0);
+  return {.capacity = capacity,
+          .speed = speed,
           .speed_max = std::max(most, speed) * spread,
           .delay = overdue * (track.silence > kMargin ? kSilenceGrowth : kStallGrowth)};
 }

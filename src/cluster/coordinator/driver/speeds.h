@@ -3,7 +3,7 @@
 // and one that could do more shows it. It has no clock.
 //
 // A stretch in which a worker gets almost nowhere is a *stall*. A short one only puts the worker
-// behind. Once one has outlasted the patience, it is expected to go on.
+// behind. Once one has outlasted the timeout, it is expected to go on.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -21,7 +21,8 @@ namespace eshuf {
 class Speeds {
  public:
   struct Forecast {
-    double speed;
+    double capacity;   // If it never had to wait for senders.
+    double speed;      // If it waited only as much as most workers do.
     double speed_max;  // The most that the measurements allow.
     double delay = 0;  // In seconds.
   };
@@ -40,7 +41,7 @@ class Speeds {
   // What the tasks are like. The guesses hold until something has been measured.
   struct Work {
     double visible_share = 0;  // Of a task's work. The rest shows only when it ends.
-    double step = 0;           // So many cells may come at once, by chance.
+    double step = 0;           // So many cells may come at once to a usual worker, by chance.
     double speed_guess = 1;
     Duration stall_guess;
   };
@@ -69,7 +70,7 @@ class Speeds {
   // All the cells that it has seen done.
   [[nodiscard]] double cells_seen() const { return cells_seen_; }
 
-  // Those whose stall has outlasted the patience.
+  // Those whose stall has outlasted the timeout.
   [[nodiscard]] const std::set<WorkerId>& stalled() const { return stalled_; }
 
   // How long stalls have lately been on many workers. Slow disks make it minutes.
@@ -90,6 +91,7 @@ class Speeds {
     static Effort Of(double cells, double seconds, double idle);
     [[nodiscard]] Effort Plus(const Effort& more, double share_kept = 1) const;
     [[nodiscard]] double Speed() const { return seconds > 0 ? cells / seconds : 0; }
+    [[nodiscard]] double IdleShare() const;
 
     // The standard error of `cells`, going by how much the intervals differ.
     [[nodiscard]] double Error() const;
@@ -105,7 +107,6 @@ class Speeds {
   struct News {
     double cells = 0;
     std::optional<double> seconds_idle;  // Of the busiest task that has started.
-    double share = 0;                    // The cells of its tasks.
     bool awaits_sources = false;
     bool has_work_left = false;  // Otherwise it only stores its last parts.
     Instant begun = Instant::max();
@@ -115,12 +116,11 @@ class Speeds {
     std::vector<Seen> tasks;
     News news;
     Instant counted;  // Up to then.
-    Effort recent;    // With its idle time.
+    double age = 0;   // The seconds for which it has been measured.
     Effort usual;
     Effort lately;       // Since its present stall began.
     double stall = 0;    // That long, with the time in which it was silent or waited for memory.
     double silence = 0;  // Beyond that.
-    double share = 0;    // As in its last news.
     double longest = 0;  // Of its recent stalls that have ended.
 
     [[nodiscard]] Effort Total() const { return usual.Plus(lately); }
@@ -128,15 +128,13 @@ class Speeds {
 
   void Note(const Attempt& attempt);
   void Count(WorkerId worker, Track& track, const News& news, const Setting& setting) const;
-  [[nodiscard]] double BusyAtMost(const Track& track, double cells) const;
   void Compare(const Setting& setting);
 
   Work work_;
   double median_;
-  double usual_share_ = 0;
-  double usual_rate_ = 0;  // Busy or not.
+  double usual_idle_ = 0;  // A share of the time.
   double usual_stall_ = 0;
-  double patience_ = 0;
+  double timeout_ = 0;
   double cells_seen_ = 0;
   bool any_delivered_ = false;
   bool crowded_ = false;

@@ -34,12 +34,13 @@ class SpeedsTest : public testing::Test {
     }
   }
 
-  // A job with 20 s to go has a patience of a little over 4 s.
+  // A job with 20 s to go has a timeout of a little over 4 s.
   void Pass(Duration time, Doing first, Doing others = {}) {
     for (const Instant end = now_ + time; now_ < end;) {
       now_ += kStep;
       std::vector<const Attempt*> under_way;
       for (Attempt& task : tasks_) {
+        if (task.status.done() || !task.started) continue;
         under_way.push_back(&task);
         const Doing doing = task.worker == kFirst ? first : others;
         if (!doing.answers) continue;
@@ -71,6 +72,18 @@ TEST_F(SpeedsTest, AWorkerThatKeepsUpInHalfOfTheTimeIsTwiceAsQuick) {
   EXPECT_NEAR(speeds_.Of(kFirst).speed, 2, 0.1);
 }
 
+TEST_F(SpeedsTest, WaitsThatAllShareMakeNoWorkerQuicker) {
+  Pass(10s, {.idle = 0.4}, {.idle = 0.4});
+  EXPECT_NEAR(speeds_.Of(kFirst).speed, 1, 0.05);
+  EXPECT_NEAR(speeds_.Of(kFirst).capacity, 1 / 0.6, 0.05);
+}
+
+TEST_F(SpeedsTest, ASlowWorkerIsNotOverratedForItsQuickStart) {
+  Pass(400ms, {});
+  Pass(4s, {.rate = 0.4});
+  EXPECT_NEAR(speeds_.Of(kFirst).speed, 0.4, 0.03);
+}
+
 TEST_F(SpeedsTest, APauseLeavesTheSpeedAsItWas) {
   Pass(4s, {});
   Pass(3s, {.answers = false});
@@ -79,13 +92,22 @@ TEST_F(SpeedsTest, APauseLeavesTheSpeedAsItWas) {
   EXPECT_GT(speeds_.Of(kFirst).speed, 0.85);
 }
 
-TEST_F(SpeedsTest, AStallThatOutlastsThePatienceIsExpectedToGoOn) {
+TEST_F(SpeedsTest, AStallThatOutlastsTheTimeoutIsExpectedToGoOn) {
   Pass(4s, {});
   Pass(8s, {.rate = 0});
   EXPECT_THAT(speeds_.stalled(), ElementsAre(kFirst));
   EXPECT_GT(speeds_.Of(kFirst).delay, 8);
   Pass(4s, {});
   EXPECT_THAT(speeds_.stalled(), IsEmpty());
+}
+
+TEST_F(SpeedsTest, ALongStallOfOneOfTwoWorkersLeavesTheOtherQuickEnoughToTakeItsTask) {
+  for (size_t index = 2; index < kWorkers; ++index) tasks_.at(index).started.reset();
+  Pass(4s, {});
+  tasks_[1].status.set_done(true);
+  Pass(240s, {.rate = 0});
+  EXPECT_GT(speeds_.Of(tasks_[1].worker).speed, 0.8);
+  EXPECT_GT(speeds_.Of(kFirst).delay, 2 * kCells / speeds_.Of(tasks_[1].worker).speed);
 }
 
 TEST_F(SpeedsTest, AStallOfAllBlamesNobodyEvenIfOneEndsItLast) {

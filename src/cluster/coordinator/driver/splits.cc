@@ -86,7 +86,7 @@ class Splitter {
       const Outlook::Worker& donor = outlook_->workers[task.worker];
       const double excess = (EndOf(task.worker, -shed[task.worker]) - end) * donor.speed;
       if (!IsDonor(task.worker, end) || excess <= 0) continue;
-      if (task.done * outlook_->rescan > end) return std::nullopt;
+      if (std::min(task.done + outlook_->unread, 1.0) * outlook_->rescan > end) return std::nullopt;
       const bool keeps_some = outlook_->narrows && excess < task.units * (1 - task.done);
       kept[index] = keeps_some ? static_cast<uint32_t>(task.units - (excess / (1 - task.done))) : 0;
       shed[task.worker] += (task.units - kept[index]) * (1 - task.done);
@@ -150,6 +150,19 @@ std::vector<double> EndsOf(const Outlook& outlook) {
     ends.at(task.worker) += task.units * (1 - task.done) / outlook.workers[task.worker].speed;
   }
   return ends;
+}
+
+void MakeRoomForStalledTasks(Outlook& outlook) {
+  if (outlook.narrows) return;  // An heir in waves must start all its units at once.
+  uint32_t stalled_units = 0;
+  std::vector<bool> is_busy(outlook.workers.size());
+  for (const Outlook::Task& task : outlook.tasks) {
+    is_busy[task.worker] = true;
+    if (outlook.workers[task.worker].delay > 0) stalled_units += task.units;
+  }
+  for (size_t index = 0; Outlook::Worker & worker : outlook.workers) {
+    if (!is_busy[index++] && worker.room > 0) worker.room = std::max(worker.room, stalled_units);
+  }
 }
 
 // Each round of splits makes waves come again, and gives the heirs one more task. So once a round

@@ -31,10 +31,11 @@ struct Outlook {
   uint32_t units_unowned = 0;
   bool narrows = true;   // If not, a task keeps all its units or none.
   double heir_cost = 0;  // In units. An heir makes a pull for each run, however little it takes.
+  double unread = 0;     // The share of the waves that have yet to be read for the first time.
 
   // All are in seconds from now.
-  double end_min = 0;   // The job cannot end sooner, whoever has the units.
-  double rescan = 0;    // No heir gets all waves sooner. It needs as many as its donor had.
+  double end_min = 0;  // The job cannot end sooner, whoever has the units.
+  double rescan = 0;   // To read all waves. An heir needs those that its donor had, and the unread.
   double gain_min = 0;  // A worker that would end no later than this after the rest keeps all.
 };
 
@@ -47,6 +48,10 @@ struct Splits {
 
 // The seconds that each worker needs for the tasks that it has.
 std::vector<double> EndsOf(const Outlook& outlook);
+
+// A split gains nothing unless it moves every stalled task, and those may have more cells than the
+// heirs can start at once. An idle worker takes the rest as it ends the first.
+void MakeRoomForStalledTasks(Outlook& outlook);
 
 // Every unit that is given up is taken, and no worker both gives and takes. Unowned units are taken
 // first. While some of those find no room, no task is split.

@@ -43,6 +43,13 @@ TEST(Splits, OfEachKindOfFleet) {
       {"that shows late", Fleet({0.4, 1, 1}, 0.75), {.kept = {22, 32, 32}, .taken = {0, 5, 5}}},
       {"or too late to read the waves again",
        With(Fleet({0.4, 1, 1}, 0.75), [](Outlook& late) { late.rescan = 30; }), none},
+      {"beside those that are still to be read",
+       With(Fleet({0.4, 1, 1}, 0.1),
+            [](Outlook& slow_disks) {
+              slow_disks.rescan = 80;
+              slow_disks.unread = 0.9;
+            }),
+       none},
       {"that may be chance", With(one_slow, [](Outlook& it) { it.workers[0].speed_max = 1; }),
        none},
       {"that may pass", With(one_slow, [](Outlook& it) { it.workers[0].may_give = false; }), none},
@@ -77,6 +84,17 @@ TEST(Splits, OfEachKindOfFleet) {
     EXPECT_EQ(splits.kept, expected.kept) << what;
     EXPECT_EQ(splits.taken, expected.taken) << what;
   }
+}
+
+TEST(Splits, AnIdleWorkerTakesAStalledTaskThatIsLargerThanItsRoom) {
+  Outlook outlook = Fleet({1}, 0.5);
+  outlook.narrows = false;
+  outlook.workers.push_back({.room = 3});
+  outlook.workers.push_back({.room = 0});
+  EXPECT_EQ(With(outlook, MakeRoomForStalledTasks).workers[1].room, 3);
+  outlook.workers[0] = {.delay = 100};
+  MakeRoomForStalledTasks(outlook);
+  EXPECT_EQ(PlanSplits(outlook), (Splits{.kept = {0}, .taken = {0, kShare, 0}}));
 }
 
 Outlook RandomOutlook(std::mt19937& dice) {

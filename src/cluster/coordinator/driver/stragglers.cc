@@ -12,15 +12,18 @@
 namespace eshuf {
 namespace {
 
+// Below this share of the median speed, a worker is the likelier cause of a link that seems broken.
+constexpr double kSlowEndShare = 0.5;
+
 // A source is late once one puller in this many waits for it.
 constexpr double kPullersForEachVote = 8;
 
-constexpr Duration kPatienceMax = 5s;
+constexpr Duration kTimeoutMax = 2 * kDeadAfter;
 
-constexpr Duration kHangPatience = kHealingGraceBesideJobs / 2;
+constexpr Duration kHangTimeout = kHealingGraceBesideJobs / 2;
 
 // Among more machines, more pairs stall by chance, and for longer.
-constexpr Duration kLinkPatienceForEachMachine = 20ms;
+constexpr FixedDuration kLinkTimeoutForEachMachine = 20ms;
 
 // A move of its runs ends the wait for a source at once, so this is what is remembered of it. One
 // such verdict keeps a slow machine a suspect for about 20 s, and so out of the next jobs.
@@ -31,10 +34,10 @@ constexpr double kScoreForWarning = 1;
 
 }  // namespace
 
-Stragglers::Stragglers(Fleet fleet, Crew& crew, Duration first_guess, bool keeps_score,
+Stragglers::Stragglers(Fleet fleet, JobWorkers& job_workers, Duration first_guess, bool keeps_score,
                        bool in_waves)
     : fleet_(fleet),
-      crew_(&crew),
+      job_workers_(&job_workers),
       first_guess_(first_guess),
       runs_({.stall_guess = first_guess}),
       keeps_score_(keeps_score && !in_waves),
@@ -46,12 +49,13 @@ void Stragglers::NoteDelivered(const Attempt& attempt) {
   if (attempt.kind == pb::TaskId::PARTITION) {
     runs_.NoteEnded(attempt);
   } else if (!attempt.extra) {
-    fleet_.scheduler.extra().Earn(*fleet_.roster.Find(attempt.worker));
+    fleet_.scheduler.extra().Earn(*fleet_.membership.Find(attempt.worker));
   }
 }
 
 std::set<WorkerId> Stragglers::Find(std::span<const Attempt* const> under_way,
-                                    std::set<WorkerId> slow, Duration time_left) {
+                                    std::set<WorkerId> slow, const Speeds& order_speeds,
+                                    Duration time_left) {
   const Instant now = fleet_.host.Now();
   const auto first_order = std::ranges::find(under_way, pb::TaskId::ORDER, &Attempt::kind);
   const std::span orders(first_order, under_way.end());
@@ -68,15 +72,16 @@ std::set<WorkerId> Stragglers::Find(std::span<const Attempt* const> under_way,
   // next.
   std::set<WorkerId> late;
   for (const auto [worker, when] : found_) {
-    if (now - when < kRestAfterFailure || fleet_.roster.Find(worker)->stuck()) late.insert(worker);
+    if (now - when < kRestAfterFailure || fleet_.membership.Find(worker)->stuck())
+      late.insert(worker);
   }
-  for (const WorkerId worker : fleet_.roster.late()) {
-    const bool is_suspect = fleet_.ViewOf(*fleet_.roster.Find(worker)).suspect;
-    if (is_suspect || (crew_->IsSilent(worker) && MayDoWithout(worker))) late.insert(worker);
+  for (const WorkerId worker : fleet_.membership.late()) {
+    const bool is_suspect = fleet_.ViewOf(*fleet_.membership.Find(worker)).suspect;
+    if (is_suspect || (job_workers_->IsSilent(worker) && MayDoWithout(worker))) late.insert(worker);
   }
   AddNeighbours(late);
-  FindBrokenLinks(orders, time_left);
-  late.insert(crew_->cut_off().begin(), crew_->cut_off().end());
+  FindBrokenLinks(orders, order_speeds, time_left);
+  late.insert(job_workers_->cut_off().begin(), job_workers_->cut_off().end());
   reviewed_ = now;
   return late;
 }
@@ -85,10 +90,10 @@ std::set<WorkerId> Stragglers::Find(std::span<const Attempt* const> under_way,
 // that has been found late adds as much again, or the work that one verdict moves could cause the
 // next.
 // In waves the other senders go on meanwhile, and the first to fill its disk's queue is no slower.
-Duration Stragglers::Patience() const {
-  if (in_waves_) return std::min(first_guess_, kPatienceMax) + crew_->slack();
-  const Duration share = (fleet_.host.Now() - began_) / std::max(fleet_.roster.Machines(), 1U);
-  return std::min<Duration>(share * (1 + found_.size()), kPatienceMax) + crew_->slack();
+Duration Stragglers::Timeout() const {
+  if (in_waves_) return std::min(first_guess_, kTimeoutMax) + job_workers_->slack();
+  const Duration share = (fleet_.host.Now() - began_) / std::max(fleet_.membership.Machines(), 1U);
+  return std::min<Duration>(share * (1 + found_.size()), kTimeoutMax) + job_workers_->slack();
 }
 
 // In waves a task waits to start while its worker has runs that are not sent yet.
@@ -96,18 +101,18 @@ void Stragglers::AddSlowReaders(std::span<const Attempt* const> partitions,
                                 std::set<WorkerId>& slow) {
   const Instant now = fleet_.host.Now();
   const auto wait_share = [this](WorkerId worker) {
-    if (!in_waves_) return crew_->WaitShare();
-    return (*crew_)[worker].unsent_bytes > 0 ? 0 : Crew::kCrowdedWaitShare;
+    if (!in_waves_) return job_workers_->WaitShare();
+    return (*job_workers_)[worker].unsent_bytes > 0 ? 0 : JobWorkers::kCrowdedWaitShare;
   };
   runs_.Follow(partitions, {.now = now,
-                            .slack = Seconds(Patience()),
+                            .slack = Seconds(Timeout()),
                             .wait_share = wait_share,
-                            .crowded = crew_->crowded()});
+                            .crowded = job_workers_->crowded()});
   slow.insert(runs_.stalled().begin(), runs_.stalled().end());
   for (const Attempt* task : partitions) {
     // A disk that goes on hanging, unlike the others, is not excused by an earlier hang of all.
-    const Member& worker = *fleet_.roster.Find(task->worker);
-    if (worker.stuck() && worker.disk_stalls.stood_out() > kHangPatience) slow.insert(task->worker);
+    const Member& worker = *fleet_.membership.Find(task->worker);
+    if (worker.stuck() && worker.disk_stalls.stood_out() > kHangTimeout) slow.insert(task->worker);
   }
 }
 
@@ -123,10 +128,10 @@ std::set<WorkerId> Stragglers::AwaitedSources(std::span<const Attempt* const> or
     ++pullers;
     std::set<std::string_view> machines;
     for (const WorkerId source : IdsIn<WorkerId>(attempt->status.stuck_on())) {
-      if (const Member* member = fleet_.roster.Find(source)) machines.insert(member->machine());
+      if (const Member* member = fleet_.membership.Find(source)) machines.insert(member->machine());
     }
     for (const WorkerId source : IdsIn<WorkerId>(attempt->status.stuck_on())) {
-      if (fleet_.roster.Find(source) == nullptr) continue;
+      if (fleet_.membership.Find(source) == nullptr) continue;
       votes[source] += (1 + Seconds(now - attempt->moved)) / static_cast<double>(machines.size());
     }
   }
@@ -136,7 +141,7 @@ std::set<WorkerId> Stragglers::AwaitedSources(std::span<const Attempt* const> or
   std::set<WorkerId> awaited;
   for (const auto& [source, count] : votes) {
     const Instant since = awaited_since_.try_emplace(source, now).first->second;
-    if (now - since >= Patience() && !crew_->IsSilent(source)) awaited.insert(source);
+    if (now - since >= Timeout() && !job_workers_->IsSilent(source)) awaited.insert(source);
   }
   return awaited;
 }
@@ -146,14 +151,14 @@ std::set<WorkerId> Stragglers::AwaitedSources(std::span<const Attempt* const> or
 void Stragglers::AddNeighbours(std::set<WorkerId>& late) const {
   if (late.size() < 2) return;
   std::map<std::string_view, std::vector<WorkerId>> workers_on;
-  for (const WorkerId worker : late) workers_on[fleet_.roster.Find(worker)->machine()];
-  for (const auto& [id, member] : fleet_.roster.members()) {
+  for (const WorkerId worker : late) workers_on[fleet_.membership.Find(worker)->machine()];
+  for (const auto& [id, member] : fleet_.membership.members()) {
     const auto machine = workers_on.find(member.machine());
     if (member.live && machine != workers_on.end()) machine->second.push_back(id);
   }
   for (const auto& [machine, workers] : workers_on) {
     const auto taking_part =
-        std::ranges::count_if(workers, std::bind_front(&Crew::TookPart, crew_));
+        std::ranges::count_if(workers, std::bind_front(&JobWorkers::TookPart, job_workers_));
     const auto count =
         std::ranges::count_if(workers, [&](WorkerId one) { return late.contains(one); });
     if (count >= 2 && 3 * count >= taking_part) late.insert(workers.begin(), workers.end());
@@ -162,55 +167,61 @@ void Stragglers::AddNeighbours(std::set<WorkerId>& late) const {
 
 // A verdict on a worker that has had no part in the job undoes nothing, and is free.
 bool Stragglers::MayDoWithout(WorkerId worker) const {
-  return crew_->IsLate(worker) || !crew_->TookPart(worker) ||
-         fleet_.scheduler.extra().TrySpend(*fleet_.roster.Find(worker));
+  return job_workers_->IsLate(worker) || !job_workers_->TookPart(worker) ||
+         fleet_.scheduler.extra().TrySpend(*fleet_.membership.Find(worker));
 }
 
 // Every coordinator sees silence for itself, and sees it end. The few pullers of a small job are
-// poor witnesses against a source.
+// poor evidence against a source.
 void Stragglers::AddToScores(const std::set<WorkerId>& slow, const std::set<WorkerId>& awaited,
                              size_t pullers) {
   if (!keeps_score_) return;
   if (!awaited.empty()) excused_until_ = reviewed_ + kRestAfterFailure;
   const Duration waited = std::min(fleet_.host.Now() - reviewed_, kStatusWait);
   for (const WorkerId worker : slow) {
-    if (crew_->IsSilent(worker) || reviewed_ < excused_until_) continue;
-    fleet_.roster.AddToScore(worker, Seconds(waited) / Seconds(kLateMargin + crew_->slack()));
+    if (job_workers_->IsSilent(worker) || reviewed_ < excused_until_) continue;
+    fleet_.membership.AddToScore(worker,
+                                 Seconds(waited) / Seconds(kLateMargin + job_workers_->slack()));
   }
-  const double weight = std::min(
-      1.0, kPullersForEachVote * static_cast<double>(pullers) / (crew_->Eligible().size() + 1) / 2);
+  const double weight = std::min(1.0, kPullersForEachVote * static_cast<double>(pullers) /
+                                          (job_workers_->Eligible().size() + 1) / 2);
   for (const WorkerId worker : awaited) {
-    if (crew_->IsLate(worker)) continue;
+    if (job_workers_->IsLate(worker)) continue;
     const bool is_warning =
-        crew_->crowded() && fleet_.roster.ScoreOf(worker) < kScoreForWarning / 2;
-    fleet_.roster.AddToScore(worker, weight * (is_warning ? kScoreForWarning : kScoreForLateRuns));
+        job_workers_->crowded() && fleet_.membership.ScoreOf(worker) < kScoreForWarning / 2;
+    fleet_.membership.AddToScore(worker,
+                                 weight * (is_warning ? kScoreForWarning : kScoreForLateRuns));
   }
 }
 
 // That needs no budget, since there is nothing to wait for. But the other pairs go on meanwhile, so
 // there is time to be sure. A worker that has just been silent may not have been asked since.
-void Stragglers::FindBrokenLinks(std::span<const Attempt* const> orders, Duration time_left) {
-  const Duration patience =
-      std::min<Duration>((time_left / 4) + (kLinkPatienceForEachMachine * fleet_.roster.Machines()),
-                         2 * kPullPatience);
+void Stragglers::FindBrokenLinks(std::span<const Attempt* const> orders, const Speeds& speeds,
+                                 Duration time_left) {
+  const Duration timeout = std::min<Duration>(
+      (time_left / 4) + (kLinkTimeoutForEachMachine * fleet_.membership.Machines()),
+      2 * kPullTimeout);
   for (const Attempt* attempt : orders) {
     for (const WorkerId source : IdsIn<WorkerId>(attempt->status.cut_off_from())) {
-      const Member* const member = fleet_.roster.Find(source);
+      const Member* const member = fleet_.membership.Find(source);
       if (member != nullptr && member->live && attempt->heard - member->steady_since > kDeadAfter) {
-        broken_links_.Note(attempt->worker, source, attempt->heard, patience);
+        broken_links_.Note(attempt->worker, source, attempt->heard, timeout);
       }
     }
   }
-  for (const WorkerId worker : fleet_.roster.late()) {
-    if (crew_->IsSilent(worker)) broken_links_.Forget(worker);
+  for (const WorkerId worker : fleet_.membership.late()) {
+    if (job_workers_->IsSilent(worker)) broken_links_.Forget(worker);
   }
-  const std::set<WorkerId>& cut_off = broken_links_.ToAvoid(fleet_.host.Now());
+  const auto is_slow = [&speeds](WorkerId worker) {
+    return speeds.Of(worker).capacity < kSlowEndShare * speeds.median();
+  };
+  const std::set<WorkerId>& cut_off = broken_links_.ToAvoid(fleet_.host.Now(), is_slow);
   for (const WorkerId worker : cut_off) {
-    if (crew_->cut_off().contains(worker)) continue;
+    if (job_workers_->cut_off().contains(worker)) continue;
     fleet_.host.Log("links_broken", "{} and other workers cannot reach one another",
-                    fleet_.roster.Find(worker)->name());
+                    fleet_.membership.Find(worker)->name());
   }
-  crew_->set_cut_off(cut_off);
+  job_workers_->set_cut_off(cut_off);
 }
 
 }  // namespace eshuf

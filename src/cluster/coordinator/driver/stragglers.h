@@ -9,7 +9,7 @@
 
 #include "cluster/coordinator/driver/attempts.h"
 #include "cluster/coordinator/driver/broken_links.h"
-#include "cluster/coordinator/driver/crew.h"
+#include "cluster/coordinator/driver/job_workers.h"
 #include "cluster/coordinator/driver/speeds.h"
 #include "cluster/protocol/ids.h"
 
@@ -19,28 +19,30 @@ class Stragglers {
  public:
   // `first_guess` stands for the usual time of a run until one is made. Without `keeps_score`, this
   // job's waits say nothing of the workers, and other jobs are not told.
-  Stragglers(Fleet fleet, Crew& crew, Duration first_guess, bool keeps_score, bool in_waves);
+  Stragglers(Fleet fleet, JobWorkers& job_workers, Duration first_guess, bool keeps_score,
+             bool in_waves);
 
   void NoteDelivered(const Attempt& attempt);
 
   // Call regularly. `slow` has the workers whose order tasks are far behind.
   std::set<WorkerId> Find(std::span<const Attempt* const> under_way, std::set<WorkerId> slow,
-                          Duration time_left);
+                          const Speeds& order_speeds, Duration time_left);
 
   [[nodiscard]] Duration usual_stall() const { return runs_.usual_stall(); }
 
  private:
-  [[nodiscard]] Duration Patience() const;
+  [[nodiscard]] Duration Timeout() const;
   void AddSlowReaders(std::span<const Attempt* const> partitions, std::set<WorkerId>& slow);
   std::set<WorkerId> AwaitedSources(std::span<const Attempt* const> orders);
   void AddNeighbours(std::set<WorkerId>& late) const;
   [[nodiscard]] bool MayDoWithout(WorkerId worker) const;
   void AddToScores(const std::set<WorkerId>& slow, const std::set<WorkerId>& awaited,
                    size_t pullers);
-  void FindBrokenLinks(std::span<const Attempt* const> orders, Duration time_left);
+  void FindBrokenLinks(std::span<const Attempt* const> orders, const Speeds& speeds,
+                       Duration time_left);
 
   Fleet fleet_;
-  Crew* crew_;
+  JobWorkers* job_workers_;
   Duration first_guess_;
   Speeds runs_;
   bool keeps_score_;

@@ -20,8 +20,9 @@ class LateRuns : public testing::Test {
 
   // The other workers wait for the source, until a job of one wave finds it late.
   void HoldUpAJob(bool crowded) {
-    Crew crew(cluster_.fleet(), JobId(1), {.crowded = crowded});
-    Stragglers stragglers(cluster_.fleet(), crew, 1h, /*keeps_score=*/true, /*in_waves=*/false);
+    JobWorkers job_workers(cluster_.fleet(), JobId(1), {.crowded = crowded});
+    Stragglers stragglers(cluster_.fleet(), job_workers, 1h, /*keeps_score=*/true,
+                          /*in_waves=*/false);
     const Instant now = cluster_.host->Now();
     std::vector<Attempt> pullers(kWorkers - 1);
     std::vector<const Attempt*> under_way;
@@ -31,14 +32,14 @@ class LateRuns : public testing::Test {
       puller.started = puller.moved = now;
       puller.status.add_stuck_on(kSource);
     }
-    while (!stragglers.Find(under_way, {}, 0s).contains(kSource)) {
+    while (!stragglers.Find(under_way, {}, Speeds({}), 0s).contains(kSource)) {
       cluster_.host->Run(cluster_.host->Sleep(1ms));
     }
   }
 
   bool IsSuspect() {
-    const std::vector<Observed> workers{{.machine = "a", .score = cluster_.roster.ScoreOf(kSource)},
-                                        {.machine = "b"}};
+    const std::vector<Observed> workers{
+        {.machine = "a", .score = cluster_.membership.ScoreOf(kSource)}, {.machine = "b"}};
     return ConditionOf(workers.front(), NormOf(workers)).suspect;
   }
 

@@ -36,14 +36,14 @@ struct TestFleet {
     host->Run(rpc.Ask<pb::HeartbeatReply>(coordinator, heartbeat, kForever));
   }
 
-  Fleet fleet() { return {*host, rpc, roster, scheduler}; }
+  Fleet fleet() { return {*host, rpc, membership, scheduler}; }
 
   std::unique_ptr<RealHost> host = RealHost::Make();
   std::unique_ptr<Listener> listener = host->network().Listen("127.0.0.1:0");
   RpcServer server{*host, "secret", kServerId, [] { return 0; }};
   RpcClient rpc{*host, MakeClusterPass("secret")};
-  Roster roster{*host, server};
-  Scheduler scheduler{*host, roster};
+  Membership membership{*host, server};
+  Scheduler scheduler{*host, membership};
   TaskGroup serving{*host};
 };
 

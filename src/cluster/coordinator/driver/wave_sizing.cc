@@ -30,14 +30,19 @@ constexpr uint64_t kOrderBytesAmple = 16 * kMiB;  // For the pulls in flight too
 constexpr uint64_t kCoresForEachTask = 2;
 constexpr uint64_t kTasksAmple = 1024;
 
+// All pulls of a worker pass through its one event loop, so their size must grow with the rate that
+// its cores could keep up. Only this many tasks are worth smaller pulls.
+constexpr uint64_t kPullBytesForEachCore = 64 * kKiB;
+constexpr uint64_t kTasksToOverlap = 2;
+
 // A lost task is shared among so many workers. Each of them then pulls twice as often.
 constexpr uint64_t kHeirsMax = 16;
 
 // All of a worker's segments are open at once, with two descriptors each.
 constexpr uint64_t kSegmentsEachMax = 128;
 
-// Tasks are split between segments, so a worker's share changes in steps of one of these. Each
-// costs a sync, which a smaller segment is not worth.
+// Tasks are split between segments, so a host's share changes in steps of one of these. Each costs
+// a sync, which a smaller segment is not worth.
 constexpr uint64_t kSegmentsEachWanted = 32;
 constexpr uint64_t kSegmentBytesMin = 512 * kKiB;
 
@@ -126,9 +131,11 @@ bool SizeRuns(const pb::ExchangeJob& job, const BlockSizes& blocks, WavePlan& pl
   plan.waves.set_stripe_slots(stripe);
 
   const uint64_t pull_bytes = stripe * slot_bytes / workers;
+  const uint64_t for_loop =
+      std::max(pull_bytes / (sizing.cores * kPullBytesForEachCore), kTasksToOverlap);
   sizing.order_tasks_at_once =
       std::max<uint64_t>(std::min({sizing.cores / kCoresForEachTask, pull_bytes / kPullBytesWanted,
-                                   kTasksAmple / workers}),
+                                   for_loop, kTasksAmple / workers}),
                          1);
   // A short job with such pulls ends sooner as one wave.
   return plan.waves.count() >= (has_thin_pulls ? kWavesWanted : kWavesMin);
@@ -146,7 +153,7 @@ bool SizeTasks(const pb::ExchangeJob& job, WavePlan& plan) {
   // it is finished or copied.
   const uint64_t segments_each = std::min(room / kStrandRoomBytes, kSegmentsEachMax);
   const uint64_t for_splits =
-      std::min(job.bytes() / kSegmentBytesMin, workers * kSegmentsEachWanted);
+      std::min(job.bytes() / kSegmentBytesMin, workers * kSegmentsEachWanted / sizing.link_users);
   const uint64_t segments =
       std::max({std::min(sizing.order_tasks, workers * segments_each), for_splits,
                 DivideUp(job.bytes(), sizing.memory.total_bytes / 4 * 3)});

@@ -38,7 +38,7 @@ void Check(const Bed& bed) {
   job.set_bytes(bed.workers * bed.bytes_each);
   job.set_records(job.bytes() / bed.record_bytes);
   job.set_slots(DivideUp(job.bytes() * bed.input_for_each_byte, memory.BlockBytes()));
-  job.set_cells(ChooseCells(cluster.roster, job.records(), job.bytes()));
+  job.set_cells(ChooseCells(cluster.membership, job.records(), job.bytes()));
   const uint64_t block =
       PartitionBytesFor(memory.BlockBytes() / bed.record_bytes, memory.BlockBytes());
   const uint64_t largest = block + (bed.has_longest_record ? memory.RecordBytesMax() : 0);
@@ -47,7 +47,7 @@ void Check(const Bed& bed) {
                           .partition_bytes_mean = block,
                           .partition_bytes_max = largest,
                           .homes = bed.workers};
-  const Sizing sizing = SizeJob(cluster.roster, job.records(), job.bytes(), bed.crowded);
+  const Sizing sizing = SizeJob(cluster.membership, job.records(), job.bytes(), bed.crowded);
   const WavePlan plan = SizeWaves(job, blocks, sizing).value_or(WavePlan());
   const pb::Waves& waves = plan.waves;
   ASSERT_EQ(IsWorthWaves(job, blocks, sizing, bed.bytes_ahead) && waves.count() > 0,
@@ -101,6 +101,12 @@ TEST(WaveSizing, JobsGoInWavesWhereverTheirPullsStayWorthWhile) {
        }) {
     Check(bed);
   }
+}
+
+TEST(WaveSizing, WorkersOfManyCoresGetLargePulls) {
+  Check({"12 TB on 100", 100, 32 * kGB, 32, 120 * kGB, 1'500'000});
+  Check({"with more memory", 100, 256 * kGB, 32, 120 * kGB, 1'500'000});
+  Check({"on 20", 20, 64 * kGB, 64, 120 * kGB, 4'000'000});
 }
 
 TEST(WaveSizing, ALargeMixtureThatTakesLittleOfEachBlockGoesInWaves) {

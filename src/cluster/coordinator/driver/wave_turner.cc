@@ -11,13 +11,15 @@ namespace eshuf {
 namespace {
 
 // Turning looks at every order task.
-constexpr Duration kPauseForEachTask = 20us;
+constexpr FixedDuration kPauseForEachTask = 20us;
 
 }  // namespace
 
 WaveTurner::WaveTurner(Fleet fleet, const pb::ExchangeJob& job, Attempts& attempts,
                        RunPlanner& runs, SegmentPlanner& segments)
     : fleet_(fleet), job_(&job), attempts_(&attempts), runs_(&runs), segments_(&segments) {
+  place_.team = job.team();
+  place_.job_priority = fleet.scheduler.JobPriorityOf(JobId(job.owner()));
   place_.bytes_left = job.bytes();
   WaveLine& line = fleet.scheduler.wave_line();
   if (attempts.Count(pb::TaskId::ORDER) > 0) {
@@ -55,8 +57,8 @@ void WaveTurner::Review(Duration slack) {
   place_.bytes_left =
       static_cast<uint64_t>(static_cast<double>(job_->bytes()) * (1 - segments_->fraction()));
   // It has all its work to lose, so it first waits for as long as that took.
-  const Duration patience = kTaskIdleMax + slack + (moved_ - *since_);
-  if (line.IsFirst(place_) && line.contended() && !runs_->complete() && now - moved_ > patience) {
+  const Duration timeout = kTaskIdleMax + slack + (moved_ - *since_);
+  if (line.IsFirst(place_) && line.contended() && !runs_->complete() && now - moved_ > timeout) {
     MakeWay();
   }
 }

@@ -24,6 +24,7 @@ class WaveTurner {
   void Review(Duration slack);
 
   [[nodiscard]] bool has_turn() const { return since_.has_value(); }
+  [[nodiscard]] bool waits_in_line() const { return !has_turn() && place_.is_linked(); }
 
  private:
   void MakeWay();

@@ -16,7 +16,9 @@ namespace eshuf {
 
 class WaveWindow {
  public:
-  explicit WaveWindow(uint32_t count);
+  // A home with fewer stripes than there are waves has them in neighbouring waves. If `scatters`,
+  // neighbours open far apart, so that such a home has work all through the job.
+  explicit WaveWindow(uint32_t count, bool scatters = false);
 
   // Opens a wave of which an earlier driver has left a run. False if it is open already.
   bool Adopt(uint32_t wave);
@@ -34,8 +36,9 @@ class WaveWindow {
  private:
   void MoveToBack(uint32_t wave);
 
-  std::vector<uint32_t> line_;  // All waves. Those that have opened go to the back.
-  uint32_t first_new_ = 0;
+  std::vector<uint32_t> line_;   // All waves. Those that have opened go to the back.
+  std::vector<uint32_t> ranks_;  // By wave: its place in the first line.
+  uint32_t first_new_ = 0;       // A rank.
   std::vector<uint32_t> open_;
   double repeats_owed_ = 0;  // For the new waves that have opened.
 };

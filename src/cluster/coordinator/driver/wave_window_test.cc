@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <set>
 #include <vector>
 
 namespace eshuf {
@@ -33,7 +34,38 @@ TEST(WaveWindow, OpensAsManyAsHaveClosed) {
   EXPECT_THAT(window.open(), ElementsAre(0, 3));
 }
 
-TEST(WaveWindow, AWaveThatIsNeededAgainWaitsForTheNextLap) {
+TEST(WaveWindow, ScatteredWavesEachOpenOnce) {
+  for (uint32_t count = 1; count < 100; ++count) {
+    WaveWindow window(count, /*scatters=*/true);
+    const std::vector<uint32_t> opened = window.Open(Flags(count, 1), count);
+    EXPECT_EQ(std::set(opened.begin(), opened.end()).size(), count);
+  }
+}
+
+TEST(WaveWindow, AStretchOfScatteredWavesIsSpreadOverTheJob) {
+  constexpr uint32_t kWaves = 60;
+  constexpr uint32_t kStretch = 24;
+  WaveWindow window(kWaves, /*scatters=*/true);
+  for (int quarter = 0; quarter < 4; ++quarter) {
+    const std::vector<uint32_t> opened = window.Open(Flags(kWaves, 1), kWaves / 4);
+    for (uint32_t first = 0; first + kStretch <= kWaves; ++first) {
+      const auto is_in = [first](uint32_t wave) { return wave - first < kStretch; };
+      EXPECT_NEAR(std::ranges::count_if(opened, is_in), kStretch / 4.0, 2);
+    }
+  }
+}
+
+TEST(WaveWindow, ANewDriverGoesOnInTheScatteredOrder) {
+  const Flags all(10, 1);
+  const std::vector<uint32_t> order = WaveWindow(10, /*scatters=*/true).Open(all, 10);
+  WaveWindow window(10, /*scatters=*/true);
+  window.Adopt(order[2]);
+  window.Adopt(order[1]);
+  EXPECT_THAT(window.open(), ElementsAre(order[1], order[2]));
+  EXPECT_THAT(window.Open(all, 2), ElementsAre(order[3], order[4]));
+}
+
+TEST(WaveWindow, AWaveThatIsNeededAgainWaitsForTheNextPass) {
   WaveWindow window(4);
   Turn(window, Flags{0, 0, 1, 1}, 1);
   EXPECT_THAT(Turn(window, Flags{1, 1, 0, 1}, 1).opened, ElementsAre(3));

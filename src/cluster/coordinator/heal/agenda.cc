@@ -78,10 +78,10 @@ void Agenda::AskForTidying(Holding holding) {
   if (!finding.busy_) Enqueue(holding, Lane::kTidying);
 }
 
-void Agenda::Compare(const Stock& stock) {
+void Agenda::Compare(const BlobSummary& blob_summary) {
   for (auto& [holding, finding] : findings_) {
-    const bool differs = finding.fingerprint != stock.Of(holding.owner).fingerprint;
-    if (differs && finding.begun < stock.begun()) AskForLook(holding);
+    const bool differs = finding.fingerprint != blob_summary.Of(holding.owner).fingerprint;
+    if (differs && finding.begun < blob_summary.begun()) AskForLook(holding);
   }
 }
 

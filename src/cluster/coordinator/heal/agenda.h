@@ -15,6 +15,7 @@
 
 #include "cluster/coordinator/heal/balance.h"
 #include "cluster/coordinator/heal/plan.h"
+#include "cluster/coordinator/heal/rereplicate.h"
 #include "cluster/coordinator/replicas/copier.h"
 #include "cluster/protocol/ids.h"
 #include "runtime/base/signal.h"
@@ -40,7 +41,7 @@ struct Retry {
   Duration pause{};
 
   void Postpone(Instant now, Duration pause_max) {
-    pause = std::clamp<Duration>(2 * pause, 3s, pause_max);
+    pause = std::clamp<Duration>(2 * pause, 3 * kSlowPoll, pause_max);
     at = now + pause;
   }
   [[nodiscard]] bool IsDue(Instant now) const { return at && now >= *at; }
@@ -71,7 +72,7 @@ class Finding {
   // Of the last look that has ended. One that is under way keeps `left` up to date.
   bool checked = false;
   Shortfall left;
-  uint64_t fingerprint = 0;               // See Stock.
+  uint64_t fingerprint = 0;               // See BlobSummary.
   uint32_t copies_possible = UINT32_MAX;  // Of its document, with the machines that there were.
   size_t racks = SIZE_MAX;                // That its document could be in.
   std::vector<uint64_t> full_racks;
@@ -86,8 +87,10 @@ class Finding {
   std::optional<int64_t> revision;  // Of the record that it read.
   bool failing = false;
   std::vector<std::pair<WorkerId, uint64_t>> stored_bytes;
+  std::vector<std::pair<uint64_t, uint64_t>> spared_bytes;  // See BytesByDomains.
   std::vector<OwnerId> sources;  // The datasets of an epoch that has lost segments.
 
+  UnlistedCopies unlisted;
   std::optional<Urgency> put_off;  // Of its next copy, if the last look made way for others.
   Retry look;                      // While something is amiss.
   Retry rebuild;
@@ -98,6 +101,7 @@ class Finding {
 
   Retry tidy;
   std::vector<WorkerId> only_strays_on;      // If it has no other leftovers.
+  std::set<JobId> jobs_using_copies;         // Of a cache. Its tidying waits for them.
   std::optional<uint64_t> tidy_fingerprint;  // At which there was nothing more to delete.
   uint32_t tidy_gave_way = 0;                // As listed when that tidying began.
   bool has_too_many_sets = false;
@@ -136,7 +140,7 @@ class Agenda {
   void AskForTidying(Holding holding);
 
   // Asks for a look at each holding whose blobs are not what an earlier look found.
-  void Compare(const Stock& stock);
+  void Compare(const BlobSummary& blob_summary);
 
   // Takes note that workers have changed. `count` says how many of a holding's holders have.
   void Reconsider(const std::function<size_t(Holding, const Finding&)>& count);

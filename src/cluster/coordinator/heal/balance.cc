@@ -9,7 +9,6 @@
 #include <string_view>
 #include <utility>
 
-#include "cluster/coordinator/membership/exposure.h"
 #include "cluster/protocol/limits.h"
 
 namespace eshuf {
@@ -34,15 +33,15 @@ std::vector<WorkerId> Without(std::vector<WorkerId> workers, WorkerId one) {
 }
 
 // A group is a machine or a rack. One of them is always taken to remain.
-RoomKept RoomForLossOf(const std::string& (Member::*group_of)() const, const Roster& roster,
+RoomKept RoomForLossOf(const std::string& (Member::*group_of)() const, const Membership& membership,
                        uint64_t bytes, const std::map<WorkerId, uint64_t>& stored,
                        uint32_t losses) {
   std::map<const Disks::Disk*, double> tenants;
-  for (const Member* worker : roster.Usable()) ++tenants[&roster.disks().Of(worker->id())];
+  for (const Member* worker : membership.Usable()) ++tenants[&membership.disks().Of(worker->id())];
   std::map<std::string_view, double> by_group;
   std::map<std::string_view, double> stored_on;
-  for (const Member* worker : roster.Usable()) {
-    const Disks::Disk& disk = roster.disks().Of(worker->id());
+  for (const Member* worker : membership.Usable()) {
+    const Disks::Disk& disk = membership.disks().Of(worker->id());
     by_group[(worker->*group_of)()] += static_cast<double>(disk.total_bytes) / tenants[&disk];
     if (const auto held = stored.find(worker->id()); held != stored.end()) {
       stored_on[(worker->*group_of)()] += static_cast<double>(held->second);
@@ -78,7 +77,7 @@ RoomKept RoomForLossOf(const std::string& (Member::*group_of)() const, const Ros
   // Disks that could not take it even if empty are better used for the datasets' copies. So
   // are far smaller ones, which would stop all loads while the large ones are nearly empty.
   if (losses > 1 && (to_rebuild > kept || last_lost > kFarLarger * kept)) {
-    return RoomForLossOf(group_of, roster, bytes, stored, losses - 1);
+    return RoomForLossOf(group_of, membership, bytes, stored, losses - 1);
   }
   return {.share = std::min(to_rebuild / kept, 1.0), .bytes_max = to_rebuild};
 }
@@ -106,17 +105,21 @@ std::vector<uint64_t> FairShares(std::span<const WorkerSpace> workers) {
   return shares;
 }
 
-double ExposureOfSpared(const Roster& roster, uint32_t copies) {
-  const uint32_t domains = CountFailureDomains(roster);
-  const double lost = ShareLost(domains, copies, copies);
-  return lost == 0 ? 0 : lost / ShareLost(domains, copies, 1) / copies;
+uint64_t ExposureOfSpared(const Membership& membership, uint32_t copies, uint64_t bytes_on_disk,
+                          const BytesByDomains& spared) {
+  const uint32_t domains = CountFailureDomains(membership);
+  const double share = ShareLost(domains, copies, copies);
+  if (share == 0) return 0;
+  double lost = share * static_cast<double>(bytes_on_disk) / copies;
+  for (const auto& [set, bytes] : spared) lost = std::max(lost, static_cast<double>(bytes));
+  return static_cast<uint64_t>(lost / ShareLost(domains, copies, 1));
 }
 
-RoomKept RoomToKeepFree(const Roster& roster, uint64_t bytes,
+RoomKept RoomToKeepFree(const Membership& membership, uint64_t bytes,
                         const std::map<WorkerId, uint64_t>& stored, uint32_t losses) {
   if (bytes == 0) return {};
-  const RoomKept machines = RoomForLossOf(&Member::machine, roster, bytes, stored, losses);
-  const RoomKept racks = RoomForLossOf(&Member::rack, roster, bytes, stored, losses);
+  const RoomKept machines = RoomForLossOf(&Member::machine, membership, bytes, stored, losses);
+  const RoomKept racks = RoomForLossOf(&Member::rack, membership, bytes, stored, losses);
   // All of every disk would stop all work, and still not make up for a rack.
   if (racks.share >= 1) return machines;
   return {.share = std::max(machines.share, racks.share),
@@ -124,8 +127,11 @@ RoomKept RoomToKeepFree(const Roster& roster, uint64_t bytes,
 }
 
 bool Balance::Weigh(const StoredBytesByWorker& stored) {
-  const std::vector<const Member*> workers = roster_->Usable();
-  const Disks& disks = roster_->disks();
+  std::vector<const Member*> workers = membership_->Usable();
+  if (!IsLopsided()) {
+    std::erase_if(workers, [this](const Member* worker) { return slow_.contains(worker->id()); });
+  }
+  const Disks& disks = membership_->disks();
   std::map<const Disks::Disk*, uint64_t> tenants;
   for (const Member* worker : workers) ++tenants[&disks.Of(worker->id())];
   std::vector<WorkerSpace> spaces;
@@ -152,9 +158,9 @@ bool Balance::Weigh(const StoredBytesByWorker& stored) {
 bool Balance::IsLopsided() const {
   double least = 1;
   double most = 0;
-  for (const Member* worker : roster_->Usable()) {
-    least = std::min(least, roster_->disks().Fullness(worker->id()));
-    most = std::max(most, roster_->disks().Fullness(worker->id()));
+  for (const Member* worker : membership_->Usable()) {
+    least = std::min(least, membership_->disks().Fullness(worker->id()));
+    most = std::max(most, membership_->disks().Fullness(worker->id()));
   }
   return most > 0.8 && least < 0.5;
 }
@@ -169,24 +175,24 @@ int64_t Balance::Excess(WorkerId worker) const { return StandingOf(worker).exces
 size_t Balance::RacksOf(const Stored& blob, std::optional<Move> move) const {
   std::vector<WorkerId> holders = blob.holders;
   if (move) std::ranges::replace(holders, move->from, move->to->id());
-  return CountRacks(LocationsOf(*roster_, holders));
+  return CountRacks(LocationsOf(*membership_, holders));
 }
 
 const Member* Balance::Place(const Stored& blob, const std::vector<WorkerId>& staying,
                              bool only_in_set, const Test& takes, DiskUse use) {
   const auto bid = [&](const Member& worker) -> std::optional<Bid> {
     if (!takes(worker.id()) || std::ranges::count(blob.holders, worker.id()) > 0 ||
-        !roster_->disks().HasRoom(worker.id(), blob.bytes, use)) {
+        !membership_->disks().HasRoom(worker.id(), blob.bytes, use)) {
       return std::nullopt;
     }
     return Bid{.load = Excess(worker.id())};
   };
-  const std::vector<Location> holders = LocationsOf(*roster_, staying);
-  return takers_.Place({.holders = holders,
-                        .set_size = blob.set_size,
-                        .only_in_set = only_in_set,
-                        .chance = proposals_ += 2},
-                       bid);
+  const std::vector<Location> holders = LocationsOf(*membership_, staying);
+  return candidates_.Place({.holders = holders,
+                            .set_size = blob.set_size,
+                            .only_in_set = only_in_set,
+                            .chance = proposals_ += 2},
+                           bid);
 }
 
 // Only a few workers share sets with a new one, so those give more than their excess. They are
@@ -201,9 +207,9 @@ std::optional<Balance::Move> Balance::EvenOut(const Stored& blob, Moves moves) {
     const Standing giver = StandingOf(from);
     if (giver.excess <= (within_sets ? -giver.slack : 0)) continue;
     const auto takes = [&](WorkerId worker) {
-      const Standing taker = StandingOf(worker);
-      if (within_sets && !taker.is_far && !(giver.is_far && giver.excess > 0)) return false;
-      return taker.excess < 0 && std::cmp_greater(giver.excess - taker.excess, blob.bytes);
+      const Standing receiver = StandingOf(worker);
+      if (within_sets && !receiver.is_far && !(giver.is_far && giver.excess > 0)) return false;
+      return receiver.excess < 0 && std::cmp_greater(giver.excess - receiver.excess, blob.bytes);
     };
     const Move move{from, Place(blob, Without(blob.holders, from), within_sets, takes)};
     if (move.to != nullptr && RacksOf(blob, move) >= RacksOf(blob)) return move;
@@ -233,7 +239,8 @@ std::optional<Balance::Move> Balance::Regroup(const Stored& blob) {
     for (size_t index = parts.size(); index-- > 0;) {
       std::vector<WorkerId> more = parts[index];
       more.push_back(holder);
-      if (takers_.topology().SetsWith(LocationsOf(*roster_, more), blob.set_size).empty()) continue;
+      if (candidates_.topology().SetsWith(LocationsOf(*membership_, more), blob.set_size).empty())
+        continue;
       parts.push_back(std::move(more));
     }
   }
@@ -247,7 +254,7 @@ std::optional<Balance::Move> Balance::Regroup(const Stored& blob) {
     for (const WorkerId from : blob.holders) {
       const Move move{from, to};
       if (std::ranges::count(staying, from) > 0 || RacksOf(blob, move) < RacksOf(blob) ||
-          HasMachine(LocationsOf(*roster_, Without(blob.holders, from)), LocationOf(*to))) {
+          HasMachine(LocationsOf(*membership_, Without(blob.holders, from)), LocationOf(*to))) {
         continue;
       }
       if (!best || gain(move) > gain(*best)) best = move;
@@ -257,10 +264,10 @@ std::optional<Balance::Move> Balance::Regroup(const Stored& blob) {
 }
 
 std::optional<WorkerId> Balance::WantRoom(uint64_t bytes) {
-  const std::vector<const Member*> workers = roster_->Usable();
+  const std::vector<const Member*> workers = membership_->Usable();
   if (workers.empty()) return std::nullopt;
   const auto room_on = [this](const Member* worker) {
-    const Disks::Disk& disk = roster_->disks().Of(worker->id());
+    const Disks::Disk& disk = membership_->disks().Of(worker->id());
     return disk.free_bytes + disk.kept_bytes;
   };
   const Member* const emptiest = std::ranges::max(workers, {}, room_on);
@@ -273,7 +280,7 @@ std::optional<Balance::Move> Balance::Vacate(const Stored& blob) {
   if (bytes_to_vacate_ == 0 || std::ranges::count(blob.holders, vacating_) == 0)
     return std::nullopt;
   const auto takes = [this](WorkerId worker) {
-    return &roster_->disks().Of(worker) != &roster_->disks().Of(vacating_);
+    return &membership_->disks().Of(worker) != &membership_->disks().Of(vacating_);
   };
   const Move move{vacating_,
                   Place(blob, Without(blob.holders, vacating_), false, takes, DiskUse::kWork)};

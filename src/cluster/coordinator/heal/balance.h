@@ -7,12 +7,15 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <unordered_map>
+#include <utility>
 #include <vector>
 
-#include "cluster/coordinator/membership/roster.h"
-#include "cluster/coordinator/membership/takers.h"
+#include "cluster/coordinator/membership/exposure.h"
+#include "cluster/coordinator/membership/membership.h"
+#include "cluster/coordinator/membership/placement_candidates.h"
 #include "cluster/protocol/ids.h"
 
 namespace eshuf {
@@ -32,14 +35,15 @@ std::vector<uint64_t> FairShares(std::span<const WorkerSpace> workers);
 // and a job is quickest if they are at their homes.
 enum class Moves : uint8_t { kNone, kWithinSets, kAllButHomes, kAll };
 
-// A byte on disk of an epoch with all its `copies` needs as much room for rebuilds as so many bytes
-// that have only one copy.
-double ExposureOfSpared(const Roster& roster, uint32_t copies);
+// Epochs with all their `copies` need as much room for rebuilds as so many bytes that have only one
+// copy. They take `bytes_on_disk`, and the set of holders that has the most of them decides.
+uint64_t ExposureOfSpared(const Membership& membership, uint32_t copies, uint64_t bytes_on_disk,
+                          const BytesByDomains& spared);
 
 // What must stay free, so that the others can take what the `losses` largest or fullest machines
 // or racks have of `bytes` that have only one copy. `stored` says where those lie, as far as that
 // is known.
-RoomKept RoomToKeepFree(const Roster& roster, uint64_t bytes,
+RoomKept RoomToKeepFree(const Membership& membership, uint64_t bytes,
                         const std::map<WorkerId, uint64_t>& stored, uint32_t losses);
 
 class Balance {
@@ -57,10 +61,16 @@ class Balance {
     size_t set_size = 0;  // See CopyWanted.
   };
 
-  explicit Balance(const Roster& roster) : roster_(&roster), takers_(roster) {}
+  explicit Balance(const Membership& membership)
+      : membership_(&membership), candidates_(membership) {}
 
   // Returns whether some worker is so far from its share that data should move.
   bool Weigh(const StoredBytesByWorker& stored);
+
+  // These workers keep what they store, and Weigh shares the rest among the others, unless
+  // the disks are lopsided.
+  void set_slow(std::set<WorkerId> workers) { slow_ = std::move(workers); }
+  [[nodiscard]] bool any_slow() const { return !slow_.empty(); }
 
   // Whether one disk fills up long before another.
   [[nodiscard]] bool IsLopsided() const;
@@ -98,9 +108,10 @@ class Balance {
   const Member* Place(const Stored& blob, const std::vector<WorkerId>& staying, bool only_in_set,
                       const Test& takes, DiskUse use = DiskUse::kStore);
 
-  const Roster* roster_;
-  Takers takers_;
+  const Membership* membership_;
+  PlacementCandidates candidates_;
   std::unordered_map<WorkerId, Standing> standings_;
+  std::set<WorkerId> slow_;
   uint64_t proposals_ = 0;
   WorkerId vacating_;
   uint64_t bytes_to_vacate_ = 0;

@@ -20,16 +20,16 @@ Task<> AddSurveyed(Healer& healer, Holding holding, Dependence& dependence) {
 }  // namespace
 
 Task<Dependence> DependenceOn(Healer& healer, std::set<WorkerId> draining) {
-  const Stock& stock = healer.stock;
+  const BlobSummary& blob_summary = healer.blob_summary;
   // Of a worker that has not said what it holds, any holding may have blobs there.
   std::set<WorkerId> unheard = draining;
-  for (const WorkerId worker : stock.answered()) unheard.erase(worker);
+  for (const WorkerId worker : blob_summary.answered()) unheard.erase(worker);
 
   Dependence dependence;
   std::vector<Holding> small;
   std::vector<Holding> large;
   for (const auto& [holding, finding] : healer.agenda.all()) {
-    const std::vector<WorkerId>& holders = stock.Of(holding.owner).workers;
+    const std::vector<WorkerId>& holders = blob_summary.Of(holding.owner).workers;
     const Dependence& known = finding.left.needed;
     const auto is_open = [&](WorkerId worker) {
       return draining.contains(worker) && !known.workers.contains(worker);
@@ -56,7 +56,7 @@ Task<Dependence> DependenceOn(Healer& healer, std::set<WorkerId> draining) {
 // Missing spares do not count: a busy cluster always lacks some, and no silent worker has them. Nor
 // do copies that are away while others are live, as they may be for a whole maintenance.
 std::set<WorkerId> DispensableWorkers(Healer& healer, Instant listed_at) {
-  Instant known_from = std::min(listed_at, healer.stock.begun());
+  Instant known_from = std::min(listed_at, healer.blob_summary.begun());
   std::set<WorkerId> needed;
   for (const auto& [holding, finding] : healer.agenda.all()) {
     // What has not been found may be on any silent worker.
@@ -67,7 +67,7 @@ std::set<WorkerId> DispensableWorkers(Healer& healer, Instant listed_at) {
     }
   }
   std::set<WorkerId> dispensable;
-  for (const auto& [name, worker] : healer.coordinator.fleet.roster.ByName()) {
+  for (const auto& [name, worker] : healer.coordinator.fleet.membership.ByName()) {
     if (!worker->live && worker->heard + kDeadAfter < known_from &&
         !needed.contains(worker->id())) {
       dispensable.insert(worker->id());

@@ -9,8 +9,9 @@
 
 namespace eshuf {
 
-// The answer is complete for the `draining` workers, as of the healer's last stock and listing.
-// Holdings of theirs whose findings may be outdated are surveyed again, beside any copying.
+// The answer is complete for the `draining` workers, as of the healer's last blob summary and
+// listing. Holdings of theirs whose findings may be outdated are surveyed again, beside any
+// copying.
 Task<Dependence> DependenceOn(Healer& healer, std::set<WorkerId> draining);
 
 // The silent workers that no data needs, by the findings alone. The holdings were last listed at

@@ -2,9 +2,12 @@
 
 #include <algorithm>
 #include <map>
+#include <vector>
 
 #include "cluster/coordinator/catalog/closed_teams.h"
 #include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/membership/absentees.h"
+#include "cluster/coordinator/replicas/held_blobs.h"
 #include "cluster/protocol/control.pb.h"
 #include "runtime/base/task_group.h"
 
@@ -18,6 +21,26 @@ constexpr const char* kRestore =
 constexpr const char* kNewerData =
     "it to answer, since it may hold data that is newer than the restored backup. `eshuf orphans "
     "--remove` gives up all such data";
+constexpr const char* kFailedDisk =
+    "its failed disk, which may hold data that is missing. To give that disk up, restart the node "
+    "with an empty folder in its place";
+
+bool HasSeveralDisks(const Member* worker) {
+  return worker != nullptr && !worker->heartbeat.disks().empty();
+}
+
+// A disk that has just been unmounted looks empty, and fails its tests before it is dropped.
+bool LacksADisk(const Member* worker) {
+  return HasSeveralDisks(worker) && (DroppedDisks(*worker) > 0 || worker->FailedItsTest());
+}
+
+Task<> TestDisksIfDataIsMissing(Fleet fleet, const std::set<WorkerId>& workers,
+                                const Dependence& dependence) {
+  if (!dependence.on_all_silent) co_return;
+  std::vector<WorkerId> tested(workers.begin(), workers.end());
+  std::erase_if(tested, [&](WorkerId id) { return !HasSeveralDisks(fleet.membership.Find(id)); });
+  co_await TestDisks(fleet, std::move(tested));
+}
 
 // Of `older`, those that still write and are of a kind that is awaited.
 Writers StillAwaited(Writers older, const Writers& writers, bool loads, bool others) {
@@ -31,7 +54,8 @@ Writers StillAwaited(Writers older, const Writers& writers, bool loads, bool oth
 }  // namespace
 
 Task<> DrainWatch::FollowDrains() {
-  const auto drains = co_await ListDrains(coordinator_->catalog.meta, coordinator_->fleet.roster);
+  const auto drains =
+      co_await ListDrains(coordinator_->catalog.meta, coordinator_->fleet.membership);
   std::erase_if(states_, [&](const auto& state) { return !drains.contains(state.first); });
   for (const auto& [id, drain] : drains) {
     if (states_[id].revision != drain.revision)
@@ -45,20 +69,20 @@ Task<> DrainWatch::FollowDrains() {
 Task<> DrainWatch::Update() {
   co_await FollowDrains();
   if (states_.empty()) co_return;
-  const Roster& roster = coordinator_->fleet.roster;
+  const Membership& membership = coordinator_->fleet.membership;
   const std::optional<HealerTerm> term = co_await ReadHealerTerm(coordinator_->catalog.meta);
-  const std::optional<Situation> situation = SituationOf(term, roster);
+  const std::optional<Situation> situation = SituationOf(term, membership);
   // A drain that is over is checked again whenever the workers change, and stays over meanwhile.
   std::set<WorkerId> workers;
   std::map<std::string, std::optional<Situation>> open;  // Each with its own situation.
   for (const auto& [id, state] : states_) {
     if (state.waits_for.empty() && state.checked_in == situation) continue;
     workers.emplace(ParseId(id).value_or(0));
-    open[id] = SituationOfDrain(term, roster, id);
+    open[id] = SituationOfDrain(term, membership, id);
   }
   if (open.empty()) co_return;
   co_await coordinator_->host.Sleep(kDrainNewsAgeMax);
-  co_await coordinator_->fleet.roster.DrainsKnown();
+  co_await coordinator_->fleet.membership.DrainsKnown();
   const Instant checked_from = coordinator_->host.Now();
   // A join copies the holders of parts, drained or not, so the parts must be clear before it
   // begins.
@@ -66,15 +90,16 @@ Task<> DrainWatch::Update() {
   const Writers writers = co_await ListWriters();
   const LetGo let_go = co_await AskJobs();
   const Dependence dependence = co_await check_(workers);
+  co_await TestDisksIfDataIsMissing(coordinator_->fleet, workers, dependence);
   // After the checks, which may have copied such data to workers that had none.
   const std::set<std::string> in_doubt = co_await newer_data_->Update();
   const bool metadata_is_lost = co_await AwaitsRestore();
   // They then wait for a machine that is leaving, so it must not wait for them.
   const bool writers_need_leavers =
-      roster.MachinesStaying() < roster.CopiesOwed(coordinator_->options.DocumentCopies());
+      membership.MachinesStaying() < membership.CopiesOwed(coordinator_->options.DocumentCopies());
   // But until a load has heard of the drains, it may put all copies of a block on those that leave.
-  const bool only_one_leaves =
-      roster.MachinesStaying() > 0 && roster.MachinesStaying() + 1 == roster.MachinesInAll();
+  const bool only_one_leaves = membership.MachinesStaying() > 0 &&
+                               membership.MachinesStaying() + 1 == membership.MachinesInAll();
 
   for (const auto& [id, own_situation] : open) {
     DrainState& state = states_.at(id);
@@ -137,7 +162,7 @@ Task<Writers> DrainWatch::ListWriters() {
 
 Task<DrainWatch::LetGo> DrainWatch::AskJobs() {
   LetGo let_go;
-  if (!coordinator_->fleet.roster.AnyLeaves()) co_return let_go;
+  if (!coordinator_->fleet.membership.AnyLeaves()) co_return let_go;
   TaskGroup calls(coordinator_->host);
   for (const auto& [id, job] : board_->jobs()) {
     const std::optional<pb::Peer> driver = board_->PeerOf(job.driver());
@@ -150,8 +175,8 @@ Task<DrainWatch::LetGo> DrainWatch::AskJobs() {
 Task<> DrainWatch::AskJob(JobId job, pb::Peer driver, LetGo& let_go) {
   pb::WatchJob watch;
   watch.set_job(job);
-  Result<pb::JobProgress> progress = co_await Try(
-      coordinator_->fleet.rpc.Ask<pb::JobProgress>(driver, watch, kColleagueProbePatience));
+  Result<pb::JobProgress> progress =
+      co_await Try(coordinator_->fleet.rpc.Ask<pb::JobProgress>(driver, watch, kPingTimeout));
   if (!progress.ok()) co_return;
   for (const uint64_t worker : progress.value().let_go()) {
     let_go.emplace(IdText(worker), keys::Of(keys::kActive, job));
@@ -160,22 +185,23 @@ Task<> DrainWatch::AskJob(JobId job, pb::Peer driver, LetGo& let_go) {
 
 std::string DrainWatch::WhyNeeded(const std::string& id, bool is_notice,
                                   const Dependence& dependence) const {
-  const Roster& roster = coordinator_->fleet.roster;
-  const Member* const worker = roster.Find(WorkerId(ParseId(id).value_or(0)));
+  const Membership& membership = coordinator_->fleet.membership;
+  const Member* const worker = membership.Find(WorkerId(ParseId(id).value_or(0)));
   if (worker != nullptr && !worker->drains()) return kCopying;
   // Healing settles for one copy on each machine that answers, but a drain must not. A machine that
   // has given notice may only be rebooting, so only a notice may do without it.
-  const uint32_t machines = is_notice ? roster.MachinesStaying() : roster.MachinesInAll();
+  const uint32_t machines = is_notice ? membership.MachinesStaying() : membership.MachinesInAll();
   const uint32_t owed = std::min(machines, coordinator_->options.DocumentCopies());
-  if (std::string wait = roster.WaitFor(owed); !wait.empty()) return wait;
+  if (std::string wait = membership.WaitFor(owed); !wait.empty()) return wait;
   if (dependence.on_all_silent && (worker == nullptr || !worker->live)) {
     return "it to answer, since it may hold data that is missing";
   }
+  if (dependence.on_all_silent && LacksADisk(worker)) return kFailedDisk;
   // One that was drained by name, and has not been heard, could be any unknown holder. But those
   // in maintenance have names of their own.
   const auto may_be_it = [&](WorkerId holder) {
-    return roster.Find(holder) == worker &&
-           (IdText(holder) == id || !roster.IsInMaintenance(holder));
+    return membership.Find(holder) == worker &&
+           (IdText(holder) == id || !membership.IsInMaintenance(holder));
   };
   return std::ranges::any_of(dependence.workers, may_be_it) ? kCopying : "";
 }

@@ -19,7 +19,7 @@ namespace eshuf {
 
 // A load may send blocks to a draining worker for so long, until it renews its grant.
 inline constexpr Duration kLoadsHearOfDrains =
-    (kUploadIdleMax / kRenewalsInAGrant) + (2 * kRenewalPatience);
+    (kUploadIdleMax / kRenewalsInAGrant) + (2 * kRenewalTimeout);
 
 class DrainWatch {
  public:

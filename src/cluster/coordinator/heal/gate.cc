@@ -16,7 +16,7 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kDeletePatience = 60s;
+constexpr Duration kDeleteTimeout = 6 * kDiskTestMax;
 constexpr size_t kAskedAtOnce = 64;
 constexpr size_t kNamesInARequest = 1024;
 constexpr size_t kStraysInAPass = 150'000;  // A load that failed may have left a hundred million.
@@ -73,7 +73,7 @@ class Gate {
     for (const WorkerId worker : sight.survey.holders()) {
       uint64_t sum = sight.survey.NameSumOf(worker);
       for (const std::string& name : deletions[worker]) sum -= HashOfBlobName(name);
-      fingerprint += FingerprintOf(*fleet_.roster.Find(worker), sum);
+      fingerprint += FingerprintOf(*fleet_.membership.Find(worker), sum);
     }
     co_return fingerprint;
   }
@@ -85,8 +85,8 @@ class Gate {
     pb::PermitDeletion request;
     request.set_owner(holding_.owner);
     request.set_permit(permit_);
-    const pb::Peer& peer = fleet_.roster.Find(worker)->peer();
-    (void)co_await Try(fleet_.rpc.Ask(peer, request, kSurveyStepPatience));
+    const pb::Peer& peer = fleet_.membership.Find(worker)->peer();
+    (void)co_await Try(fleet_.rpc.Ask(peer, request, kCallTimeout));
   }
 
   // Returns what holds for as long as the store is the one that was read. A restore begins only in
@@ -127,8 +127,8 @@ class Gate {
     if (!survey.has_stray_data()) co_return true;
     const bool could_miss =
         holding_.kind == Holding::kUpload
-            ? !survey.all_answered() || survey.CouldMissADocument(fleet_.roster, 1)
-            : survey.CouldMissADocument(fleet_.roster, sight.document_counts.wanted);
+            ? !survey.all_answered() || survey.CouldMissADocument(fleet_.membership, 1)
+            : survey.CouldMissADocument(fleet_.membership, sight.document_counts.wanted);
     if (could_miss) {
       Hinder("silent workers may have a document");
       co_return false;
@@ -187,8 +187,8 @@ class Gate {
       request.set_owner(holding_.owner);
       request.set_permit(permit_);
       request.mutable_names()->Add(batch.begin(), batch.end());
-      const pb::Peer& peer = fleet_.roster.Find(worker)->peer();
-      const auto deleted = co_await Try(fleet_.rpc.Ask(peer, request, kDeletePatience));
+      const pb::Peer& peer = fleet_.membership.Find(worker)->peer();
+      const auto deleted = co_await Try(fleet_.rpc.Ask(peer, request, kDeleteTimeout));
       if (!deleted.ok()) co_return Hinder(deleted.error().what());
       deleted_ += batch.size();
       names = names.subspan(batch.size());

@@ -2,13 +2,15 @@
 
 #include <algorithm>
 #include <functional>
+#include <iterator>
 #include <ranges>
 #include <utility>
 #include <vector>
 
 #include "cluster/coordinator/heal/gate.h"
-#include "cluster/coordinator/heal/mend.h"
 #include "cluster/coordinator/heal/rearrange.h"
+#include "cluster/coordinator/heal/rereplicate.h"
+#include "cluster/coordinator/heal/slow_workers.h"
 #include "cluster/coordinator/membership/absence_timing.h"
 #include "cluster/coordinator/replicas/room_for_copies.h"
 #include "cluster/coordinator/source/reread.h"
@@ -17,8 +19,8 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kRetryPauseMax = 20s;
-constexpr Duration kRetryPauseForEachHolding = 5ms;
+constexpr Duration kRetryPauseMax = 4 * kUpkeepPeriod;
+constexpr FixedDuration kRetryPauseForEachHolding = 5ms;
 
 // A rebuild that keeps failing takes at most one part in so many of the time.
 constexpr int kPauseForEachRebuild = 10;
@@ -27,16 +29,16 @@ constexpr int kPauseForEachRebuild = 10;
 constexpr size_t kRereadsAtOnce = 64;
 
 // Mostly a look comes sooner, because the worker returns or its grace ends.
-constexpr Duration kAwayPause = 20s;
+constexpr Duration kAwayPause = 4 * kUpkeepPeriod;
 
 constexpr size_t kHoldingsInAPass = 256;
-constexpr Duration kPassPause = 500ms;
+constexpr Duration kPassPause = kSlowPoll / 2;
 
 // So that readers and jobs mostly have the new list before a copy on the old one goes.
-constexpr Duration kTidyDelay = 2s;
+constexpr Duration kTidyDelay = 2 * kSlowPoll;
 
 // Over ten times what a look takes.
-constexpr Duration kRestForEachLoadedBlob = 20us;
+constexpr FixedDuration kRestForEachLoadedBlob = 20us;
 
 constexpr uint64_t kLargeDocumentsBytes = 128 * kMiB;
 
@@ -87,11 +89,16 @@ Task<> WhileListed(Healer& healer, Holding holding, Task<> work) {
   return Race(healer.coordinator.host, std::move(work), UntilDropped(healer, holding));
 }
 
-Task<Sight> SeeAndPlan(Healer& healer, Holding holding, HealingPlan& plan) {
+Task<Sight> SeeAndPlan(Healer& healer, Holding holding, HealingPlan& plan,
+                       bool omits_overdue = false) {
   const Semaphore::Permit turn = co_await TurnBesideJoins(healer.coordinator, holding);
-  SurveyScope scope{.others = healer.stock.Of(holding.owner).workers,
+  SurveyScope scope{.others = healer.blob_summary.Of(holding.owner).workers,
                     .beside_jobs = healer.jobs_running,
-                    .skips_overdue = true};
+                    .skips_overdue = true,
+                    .omits_overdue = omits_overdue};
+  if (const Finding* const finding = healer.agenda.Find(holding)) {
+    std::ranges::copy(finding->unlisted.workers, std::back_inserter(scope.others));
+  }
   Sight sight = co_await See(healer.coordinator, holding, std::move(scope));
   plan = co_await PlanHealing(healer.coordinator.host, sight);
   co_return sight;
@@ -180,7 +187,10 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
   finding.put_off.reset();
   finding.holds_up_a_drain = false;
   HealingPlan plan;
-  Result<Sight> seen = co_await Try(SeeAndPlan(healer, holding, plan));
+  // For a blob that was missing already, each survey would wait for every machine that vanishes.
+  const bool omits_overdue = finding.left.bytes_lost > 0 && finding.left.copies_missing > 0 &&
+                             !healer.coordinator.fleet.membership.AnyLeaves();
+  Result<Sight> seen = co_await Try(SeeAndPlan(healer, holding, plan, omits_overdue));
   if (seen.Is(ErrorKind::kUnavailable))
     co_await CountLostDocuments(healer.coordinator, holding, finding);
   const Sight& sight = seen.value();
@@ -192,7 +202,8 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
   finding.fewest_copies = plan.fewest_copies;
   finding.is_cache = sight.inventory.cached;
   finding.holds_up_a_drain = std::ranges::any_of(
-      plan.left.needed.workers, std::bind_front(&Roster::Drains, &healer.coordinator.fleet.roster));
+      plan.left.needed.workers,
+      std::bind_front(&Membership::Drains, &healer.coordinator.fleet.membership));
   finding.has_too_many_sets = plan.has_too_many_sets;
   finding.only_strays_on.clear();
   finding.fingerprint = sight.survey.fingerprint();
@@ -203,6 +214,7 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
     if (!has_room) finding.full_racks.push_back(rack);
   }
   finding.stored_bytes.assign(plan.stored_bytes.begin(), plan.stored_bytes.end());
+  finding.spared_bytes.assign(plan.spared_bytes.begin(), plan.spared_bytes.end());
   finding.sources = plan.left.blobs_lost > 0 ? SourcesOf(sight) : std::vector<OwnerId>();
   if (plan.left.blobs_lost == 0) {
     finding.rebuild = finding.reread = {};
@@ -219,11 +231,13 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
       .holders_have_changed =
           [&] { return host.Now() >= earliest_end && finding.holders_have_changed(); },
       .wait_before = std::bind_front(&Agenda::WaitsBefore, &healer.agenda, finding.listed.lane)};
-  const Mended mended = co_await Mend(healer.coordinator, healer.copier, sight, plan, urgency,
-                                      std::move(rivals), finding.left);
-  finding.put_off = mended.put_off;
-  finding.looks_that_only_listed = mended.only_listed ? finding.looks_that_only_listed + 1 : 0;
-  const bool changed = mended.changed || mended.put_off;
+  const Rereplication rereplication =
+      co_await Rereplicate(healer.coordinator, healer.copier, sight, plan, urgency,
+                           std::move(rivals), finding.left, finding.unlisted);
+  finding.put_off = rereplication.put_off;
+  finding.looks_that_only_listed =
+      rereplication.only_listed ? finding.looks_that_only_listed + 1 : 0;
+  const bool changed = rereplication.changed || rereplication.put_off;
   const bool rearranges = MustRearrange(healer, finding, plan);
   if (changed) {
     healer.agenda.AskForLook(holding);
@@ -237,11 +251,11 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
 }
 
 bool LacksRoomForBlocks(const CoordinatorContext& coordinator) {
-  const Roster& roster = coordinator.fleet.roster;
-  const std::vector<const Member*> workers = roster.Usable();
+  const Membership& membership = coordinator.fleet.membership;
+  const std::vector<const Member*> workers = membership.Usable();
   if (workers.empty()) return false;
   const uint64_t block_bytes = WorkerMemory{workers.front()->heartbeat.memory_bytes()}.BlockBytes();
-  return LacksRoomForCopies(roster, coordinator.options.DocumentCopies(), block_bytes,
+  return LacksRoomForCopies(membership, coordinator.options.DocumentCopies(), block_bytes,
                             DiskUse::kStore);
 }
 
@@ -251,13 +265,13 @@ std::optional<bool> Weigh(Healer& healer) {
   StoredBytesByWorker stored;
   bool settled = true;
   // Disks that are filling up cannot wait for a maintenance to end.
-  const auto may_restart = [&roster = healer.coordinator.fleet.roster](const auto& entry) {
-    return !entry.second.live && !roster.IsInMaintenance(entry.first) &&
-           roster.Silence(entry.first) < kRestartMax;
+  const auto may_restart = [&membership = healer.coordinator.fleet.membership](const auto& entry) {
+    return !entry.second.live && !membership.IsInMaintenance(entry.first) &&
+           membership.Silence(entry.first) < kRestartMax;
   };
   const bool is_urgent =
       healer.balance.IsLopsided() &&
-      std::ranges::none_of(healer.coordinator.fleet.roster.members(), may_restart);
+      std::ranges::none_of(healer.coordinator.fleet.membership.members(), may_restart);
   for (const auto& [holding, finding] : healer.agenda.all()) {
     for (const auto& [worker, bytes] : finding.stored_bytes) stored[worker] += bytes;
     settled &= finding.left.copies_away == 0 || is_urgent;
@@ -267,19 +281,34 @@ std::optional<bool> Weigh(Healer& healer) {
   return settled ? std::optional(uneven) : std::nullopt;
 }
 
-// A job may have had a cache's blocks read again, since its workers cannot reach their holder.
-Task<bool> HasSurplusInUse(Catalog& catalog, const Sight& sight, const HealingPlan& plan,
-                           bool must_move) {
-  if (must_move || !sight.inventory.cached || !plan.has_surplus_copies) co_return false;
-  const OwnerId dataset = sight.holding.owner;
+Task<std::set<JobId>> RunningJobsOn(Catalog& catalog, OwnerId dataset) {
+  std::set<JobId> running;
   const auto jobs = co_await catalog.all_jobs.Read();
   for (const auto& [key, job] : *jobs) {
     if (job->state() == pb::JobRecord::RUNNING &&
         std::ranges::count(job->datasets(), dataset, &pb::JobRecord::Input::id) > 0) {
-      co_return true;
+      running.emplace(job->id());
     }
   }
-  co_return false;
+  co_return running;
+}
+
+// A job may have had a cache's blocks read again, since its workers cannot reach their holder.
+Task<bool> HasSurplusInUse(Catalog& catalog, const Sight& sight, const HealingPlan& plan,
+                           bool must_move) {
+  if (must_move || !sight.inventory.cached || !plan.has_surplus_copies) co_return false;
+  co_return !(co_await RunningJobsOn(catalog, sight.holding.owner)).empty();
+}
+
+// A job also has workers copy a cache's blocks for its own use, and lists none of those copies.
+// Only the jobs that ran when they were first seen are waited for, or they could pile up.
+Task<> ThrowWhileJobsUseCopies(CoordinatorContext& coordinator, OwnerId cache, Finding& finding) {
+  const std::set<JobId> running = co_await RunningJobsOn(coordinator.catalog, cache);
+  std::set<JobId>& awaited = finding.jobs_using_copies;
+  if (awaited.empty()) awaited = running;
+  std::erase_if(awaited, [&](JobId job) { return !running.contains(job); });
+  if (awaited.empty() || LacksRoomForBlocks(coordinator)) co_return;
+  throw Error(ErrorKind::kUnavailable, "a job may use its surplus copies");
 }
 
 // Returns how many it has moved.
@@ -308,6 +337,8 @@ Task<> RearrangeAndDelete(Healer& healer, Holding holding, Finding& finding) {
   Moves moves = std::exchange(finding.moves, Moves::kNone);
   if (healer.EveningOutWaits()) moves = Moves::kNone;
   const bool vacates = std::exchange(finding.vacates, false);
+  if (finding.is_cache && moves == Moves::kNone && !vacates)
+    co_await ThrowWhileJobsUseCopies(coordinator, holding.owner, finding);
   if (auto workers = std::exchange(finding.only_strays_on, {});
       !workers.empty() && moves == Moves::kNone && !vacates) {
     finding.tidy_fingerprint = co_await Delete(coordinator, holding, std::move(workers));
@@ -381,11 +412,18 @@ void Healer::GatherRoom(uint64_t segment_bytes) {
 
 Task<> Healer::EvenOut() {
   bool is_moving = false;
+  std::optional<uint64_t> timed_in;  // The membership's generation.
+  balance.set_slow({});
   for (const Moves moves : {Moves::kWithinSets, Moves::kAllButHomes, Moves::kAll}) {
     do {
       std::optional<bool> uneven;
       while (!(uneven = Weigh(*this)) || (*uneven && EveningOutWaits())) {
         co_await coordinator.host.Sleep(kPassPause);
+      }
+      const uint64_t generation = coordinator.fleet.membership.generation();
+      if (*uneven && std::exchange(timed_in, generation) != generation) {
+        balance.set_slow(co_await FindSlowWorkers(coordinator.fleet));
+        uneven = Weigh(*this).value_or(true);
       }
       if (!*uneven && !is_moving) co_return;
       const uint64_t before = copies_moved;
@@ -405,11 +443,11 @@ Task<> Healer::Look(Holding holding, Finding& finding) {
   if (finding.is_dropped()) co_return;
   finding.begun = host.Now();
   finding.begun_in = fleet_changes;
-  const uint64_t in_stock = stock.Of(holding.owner).fingerprint;
+  const uint64_t in_summary = blob_summary.Of(holding.owner).fingerprint;
   const Result<> healed = co_await Try(WhileListed(*this, holding, Heal(*this, holding, finding)));
   if (!healed.ok() && co_await IsRemoved(coordinator, holding)) co_return agenda.Drop(holding);
   finding.checked = true;
-  if (!healed.ok()) finding.fingerprint = in_stock;
+  if (!healed.ok()) finding.fingerprint = in_summary;
   finding.source_will_do &= healed.ok();
   if (!std::exchange(finding.failing, !healed.ok()) && finding.failing) {
     host.Log("repair_failed", "{}: {}", IdText(holding.owner), healed.error().what());
@@ -425,7 +463,7 @@ Task<Dependence> Healer::FindDependence(Holding holding) {
   const bool is_seen = (co_await Try(SeeAndPlan(*this, holding, plan))).ok();
   if (is_seen) co_return plan.left.needed;
   if (co_await IsRemoved(coordinator, holding)) co_return Dependence();
-  const std::vector<WorkerId>& holders = stock.Of(holding.owner).workers;
+  const std::vector<WorkerId>& holders = blob_summary.Of(holding.owner).workers;
   co_return Dependence{.workers = {holders.begin(), holders.end()}, .on_all_silent = true};
 }
 

@@ -1,5 +1,5 @@
 // Takes one dataset, upload or epoch through the three steps: see what exists (see.h), plan
-// (plan.h), and carry out (mend.h, rearrange.h and gate.h). service.h decides when.
+// (plan.h), and carry out (rereplicate.h, rearrange.h and gate.h). service.h decides when.
 #pragma once
 
 #include <cstdint>
@@ -46,9 +46,9 @@ struct Healer {
   CoordinatorContext& coordinator;
   Rebuilder& rebuilder;
   Agenda agenda;
-  Stock stock;
+  BlobSummary blob_summary;
   Copier copier{coordinator.fleet};
-  Balance balance{coordinator.fleet.roster};
+  Balance balance{coordinator.fleet.membership};
   std::set<JobId> rebuilding;
   std::set<Holding> rereading;
   Retry gathering;

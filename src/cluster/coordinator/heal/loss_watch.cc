@@ -9,7 +9,7 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kStockLasts = 20s;
+constexpr Duration kSummaryLasts = 4 * kUpkeepPeriod;
 
 }  // namespace
 
@@ -19,12 +19,12 @@ Task<size_t> LossWatch::CountForgotten(CoordinatorContext& coordinator) {
 }
 
 Task<size_t> LossWatch::CountOrphans(CoordinatorContext& coordinator) {
-  co_await coordinator.fleet.roster.Settled();
-  const uint64_t workers = HashOfWorkers(coordinator.fleet.roster);
-  if (!asked_ || coordinator.host.Now() - *asked_ > kStockLasts || workers != workers_) {
-    const Stock stock = co_await Stock::Take(coordinator.fleet);
+  co_await coordinator.fleet.membership.Settled();
+  const uint64_t workers = HashOfWorkers(coordinator.fleet.membership);
+  if (!asked_ || coordinator.host.Now() - *asked_ > kSummaryLasts || workers != workers_) {
+    const BlobSummary blob_summary = co_await BlobSummary::Take(coordinator.fleet);
     held_.clear();
-    for (const auto& [id, owner] : stock.owners()) held_.push_back(id);
+    for (const auto& [id, owner] : blob_summary.owners()) held_.push_back(id);
     workers_ = workers;
     asked_ = coordinator.host.Now();
   }

@@ -8,6 +8,7 @@
 
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/heal/report.h"
+#include "cluster/coordinator/membership/absentees.h"
 
 namespace eshuf {
 namespace {
@@ -40,14 +41,14 @@ Task<> Replace(MetaStore& meta, Cleared cleared, const Workers& workers) {
 
 // Those that have a drain, or can be given one.
 Task<Workers> ListWorkers(CoordinatorContext& coordinator) {
-  const Roster& roster = coordinator.fleet.roster;
-  if (roster.Machines() == kEverSoMany) {
+  const Membership& membership = coordinator.fleet.membership;
+  if (membership.Machines() == kMachinesUnknown) {
     throw Error(ErrorKind::kUnavailable, "the register of workers has not been read yet");
   }
   Workers all;
-  for (const auto& [id, drain] : co_await ListDrains(coordinator.catalog.meta, roster))
+  for (const auto& [id, drain] : co_await ListDrains(coordinator.catalog.meta, membership))
     all.insert(id);
-  for (const auto& [name, worker] : roster.ByName()) all.insert(IdText(worker->id()));
+  for (const auto& [name, worker] : membership.ByName()) all.insert(IdText(worker->id()));
   co_return all;
 }
 
@@ -82,13 +83,18 @@ Task<Workers> NewerDataWatch::Update() {
   Workers cleared;
   for (const std::string& id : co_await ListWorkers(coordinator))
     (before->workers.contains(id) ? cleared : in_doubt).insert(id);
-  const Stock stock = co_await Stock::Take(coordinator.fleet);
-  for (const WorkerId worker : stock.answered()) {
+  std::set<WorkerId> lacking_disks;
+  for (const auto& [id, worker] : coordinator.fleet.membership.members()) {
+    if (DroppedDisks(worker) > 0) lacking_disks.insert(id);
+  }
+  const BlobSummary blob_summary = co_await BlobSummary::Take(coordinator.fleet);
+  for (const WorkerId worker : blob_summary.answered()) {
+    if (lacking_disks.contains(worker)) continue;
     cleared.insert(IdText(worker));
     in_doubt.erase(IdText(worker));
   }
   const Census census = co_await coordinator.catalog.owners.TakeCensus();
-  for (const auto& [owner, held] : stock.owners()) {
+  for (const auto& [owner, held] : blob_summary.owners()) {
     if (!co_await MayBeNewerThanItsRecord(*healer_, census, owner)) continue;
     for (const WorkerId worker : held.workers) cleared.erase(IdText(worker));
   }
@@ -101,7 +107,7 @@ Task<> NewerDataWatch::Follow() {
   const auto is_due = [&](const Member& worker) {
     return worker.live && cleared && !cleared->workers.contains(IdText(worker.id()));
   };
-  const Members& workers = healer_->coordinator.fleet.roster.members();
+  const Members& workers = healer_->coordinator.fleet.membership.members();
   if (std::ranges::any_of(std::views::values(workers), is_due)) co_await Update();
 }
 

@@ -70,6 +70,20 @@ std::vector<WorkerId> Needless(const Sight& sight, const pb::Blob& blob, const C
   return workers;
 }
 
+void CountSpared(const Sight& sight, const BlobGroup& group, const Copies& copies,
+                 HealingPlan& plan) {
+  const bool by_rack = sight.racks.size() > 1;
+  if (sight.holding.kind != Holding::kEpoch || copies.good.size() < 2 ||
+      (by_rack ? sight.racks.size() : sight.machines) > kDomainsCountedMax) {
+    return;
+  }
+  uint64_t domains = 0;
+  for (const Location& place : sight.survey.LocationsOf(copies.good)) {
+    domains += by_rack ? place.rack : place.machine;
+  }
+  plan.spared_bytes[domains] += group.bytes;
+}
+
 BlobGroup Alone(const pb::Blob& blob) { return {.blob = blob, .bytes = blob.size()}; }
 
 }  // namespace
@@ -116,13 +130,14 @@ Task<HealingPlan> PlanHealing(Host& host, const Sight& sight) {
     if (IsDocumentName(blob.name())) return;
     for (const WorkerId holder : HoldersOf(blob)) plan.stored_bytes[holder] += group.bytes;
     if (!copies.readable()) return CountLost(group, copies, plan.left);
+    CountSpared(sight, group, copies, plan);
     plan.fewest_copies = std::min(plan.fewest_copies, copies.good.size());
     plan.has_surplus_copies |= copies.good.size() >= sight.counts.wanted &&
                                copies.good.size() + copies.other.size() > sight.counts.wanted;
     plan.has_leftovers |= !Needless(sight, blob, copies, sight.counts).empty();
     if (const std::optional<size_t> level = LevelOf(blob, copies, sight.counts)) {
       Count(group, copies, sight.counts, plan.left);
-      plan.to_mend[*level] += group.blobs;
+      plan.to_rereplicate[*level] += group.blobs;
     } else if (std::cmp_equal(copies.good.size(), blob.holders_size())) {  // It has no surplus.
       CountSharing(sight, copies, group.blobs, plan);
       if (sight.set_size() > 1) sets.insert(HashOfMachines(sight.survey.LocationsOf(copies.good)));

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "cluster/coordinator/heal/see.h"
+#include "cluster/coordinator/membership/exposure.h"
 #include "cluster/protocol/ids.h"
 
 namespace eshuf {
@@ -50,7 +51,7 @@ struct HealingPlan {
   Shortfall left;
 
   // How many blobs lack copies or are wrongly listed, by LevelOf.
-  std::array<uint64_t, kLevels> to_mend{};
+  std::array<uint64_t, kLevels> to_rereplicate{};
   size_t fewest_copies = SIZE_MAX;   // The good ones of any blob that can be read.
   std::set<std::string> to_save;     // Documents are not copied, but saved anew.
   bool document_is_leaving = false;  // Only draining workers have one of those.
@@ -60,11 +61,13 @@ struct HealingPlan {
   bool has_surplus_copies = false;
   bool has_leftovers = false;                 // Those, or strays that are worth deleting.
   std::map<WorkerId, uint64_t> stored_bytes;  // Of listed copies.
+  BytesByDomains spared_bytes;                // Of an epoch's segments that have spares.
 };
 
 Task<HealingPlan> PlanHealing(Host& host, const Sight& sight);
 
-// Of a block or segment that is to be mended: 0 with no good copy, 1 with one, and 2 with more.
+// Of a block or segment that is to be re-replicated: 0 with no good copy, 1 with one, and 2 with
+// more.
 std::optional<size_t> LevelOf(const pb::Blob& blob, const Copies& copies, CopyCounts counts);
 
 // Of `copies.other`, those that the blob relies on. An unlisted copy has been replaced already, and

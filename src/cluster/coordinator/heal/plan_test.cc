@@ -113,9 +113,9 @@ std::string Describe(const HealingPlan& plan) {
   add("lost", plan.left.blobs_lost);
   add("shares racks", plan.left.blobs_sharing_racks);
   add("spread", plan.can_spread ? 1 : 0);
-  add("rescue", plan.to_mend[0]);
-  add("last copy", plan.to_mend[1]);
-  add("mend", plan.to_mend[2]);
+  add("rescue", plan.to_rereplicate[0]);
+  add("last copy", plan.to_rereplicate[1]);
+  add("mend", plan.to_rereplicate[2]);
   add("save", plan.to_save.size());
   add("at once", plan.document_is_leaving ? 1 : 0);
   add("surplus", plan.has_surplus_copies ? 1 : 0);

@@ -24,10 +24,11 @@ constexpr size_t kBlobsInAPass = 2'000'000;
 // returns gets back what it had; and then those on the workers that store least. But each rack has
 // one before any has two.
 std::vector<WorkerId> BestCopies(const pb::Blob& blob, std::vector<WorkerId> good, WorkerId home,
-                                 const Sight& sight, const Roster& roster, Balance& balance) {
+                                 const Sight& sight, const Membership& membership,
+                                 Balance& balance) {
   const size_t wanted = sight.counts.wanted;
   std::ranges::sort(good, {}, [&](WorkerId worker) {
-    return std::tuple(worker != home, roster.Find(worker)->suspect, Lists(blob, worker),
+    return std::tuple(worker != home, membership.Find(worker)->suspect, Lists(blob, worker),
                       balance.Excess(worker));
   });
   const std::vector<Location> locations = sight.survey.LocationsOf(good);
@@ -71,7 +72,7 @@ uint64_t HashOfPlace(const pb::Blob& blob, const Balance::Stored& stored) {
 struct Mover {
   // Once a worker has come or gone, a repair may be waiting for this to end.
   Task<> Move(pb::Blob blob, Balance::Move move) {
-    if (roster.generation() != generation) co_return;
+    if (membership.generation() != generation) co_return;
     std::vector<WorkerId> holders(blob.holders().begin(), blob.holders().end());
     if (!co_await copier.CopyTo(blob, holders, *move.to, urgency, batch)) co_return;
     std::ranges::replace(holders, move.from, move.to->id());
@@ -80,12 +81,12 @@ struct Mover {
   }
 
   // A survey reads only the end of each copy. One that has been out of the cluster's sight is read
-  // whole, and mended, before it displaces another. If that fails, the listed ones stay.
+  // whole, and re-replicated, before it displaces another. If that fails, the listed ones stay.
   Task<> Trim(pb::Blob blob, std::vector<WorkerId> keepers, std::vector<WorkerId> good) {
     for (const WorkerId keeper : keepers) {
-      const Member& member = *roster.Find(keeper);
+      const Member& member = *membership.Find(keeper);
       if (Lists(blob, keeper) && !member.was_shaken) continue;
-      if (roster.generation() == generation &&
+      if (membership.generation() == generation &&
           co_await copier.CopyTo(blob, good, member, Urgency::kEvening, batch))
         continue;
       co_return NoteChange(blob, std::span(good).first(keepers.size()), changes);
@@ -93,11 +94,11 @@ struct Mover {
     NoteChange(blob, keepers, changes);
   }
 
-  const Roster& roster;
+  const Membership& membership;
   Copier& copier;
   Urgency urgency;
   CopyBatch batch;
-  uint64_t generation = roster.generation();
+  uint64_t generation = membership.generation();
   HolderChanges changes;
   uint64_t moved = 0;
 };
@@ -106,7 +107,7 @@ struct Mover {
 
 Task<uint64_t> Rearrange(CoordinatorContext& coordinator, Copier& copier, const Sight& sight,
                          Balance& balance, Rearrangement wanted) {
-  Mover mover{.roster = coordinator.fleet.roster,
+  Mover mover{.membership = coordinator.fleet.membership,
               .copier = copier,
               .urgency = wanted.vacates ? Urgency::kMakingRoom : Urgency::kEvening,
               .batch = {coordinator.host, std::move(wanted.must_stop)}};
@@ -121,7 +122,7 @@ Task<uint64_t> Rearrange(CoordinatorContext& coordinator, Copier& copier, const 
     const std::vector<WorkerId>& good = stored.holders;
     const bool listed_are_good = std::cmp_equal(CountListed(blob, good), blob.holders_size());
     if (listed_are_good && good.size() > sight.counts.wanted) {
-      surplus.emplace_back(number, BestCopies(blob, good, home, sight, mover.roster, balance));
+      surplus.emplace_back(number, BestCopies(blob, good, home, sight, mover.membership, balance));
       return;
     }
     uint64_t& in_vain =

@@ -14,10 +14,11 @@ namespace {
 constexpr const char* kOfferKey = "healing/offer";
 
 // `offered` is what it has last written. Returns whether that offer has been taken.
-Task<bool> KeepOffering(MetaStore& meta, const Roster& roster, std::optional<uint32_t>& offered) {
-  const auto heard = roster.MachinesHeard() >= roster.Machines()
+Task<bool> KeepOffering(MetaStore& meta, const Membership& membership,
+                        std::optional<uint32_t>& offered) {
+  const auto heard = membership.MachinesHeard() >= membership.Machines()
                          ? std::nullopt
-                         : std::optional(roster.MachinesHeard());
+                         : std::optional(membership.MachinesHeard());
   if (offered && heard) {
     if (!co_await meta.Get(kOfferKey)) co_return true;
   }
@@ -35,24 +36,24 @@ Task<bool> KeepOffering(MetaStore& meta, const Roster& roster, std::optional<uin
 
 }  // namespace
 
-Task<> UntilRelieved(Host& host, MetaStore& meta, const Roster& roster) {
+Task<> UntilRelieved(Host& host, MetaStore& meta, const Membership& membership) {
   for (std::optional<uint32_t> offered;; co_await host.Sleep(kHeartbeatInterval)) {
-    Result<bool> taken = co_await Try(KeepOffering(meta, roster, offered));
+    Result<bool> taken = co_await Try(KeepOffering(meta, membership, offered));
     if (taken.ok() && taken.value()) co_return;
   }
 }
 
-Task<> RelieveHealer(Host& host, MetaStore& meta, const Roster& roster) {
+Task<> RelieveHealer(Host& host, MetaStore& meta, const Membership& membership) {
   const std::optional<MetaEntry> offer = co_await meta.Get(kOfferKey);
   if (!offer) co_return;
   const uint64_t heard = ParseWholeNumber(offer->value).value_or(0);
   // A new healer must look at everything, which a worker that has just come or gone is not worth.
   // While machines come and go, each coordinator is often a moment ahead of the others.
-  const Instant until = host.Now() + (2 * heard >= roster.Machines() ? kClaimPause : 0s);
-  while (roster.MachinesHeard() > heard && host.Now() < until) {
+  const Instant until = host.Now() + (2 * heard >= membership.Machines() ? kClaimPause : 0s);
+  while (membership.MachinesHeard() > heard && host.Now() < until) {
     co_await host.Sleep(kHeartbeatInterval);
   }
-  if (roster.MachinesHeard() <= heard) co_return;
+  if (membership.MachinesHeard() <= heard) co_return;
   MetaTransaction take{.conditions = {{kOfferKey, offer->revision}}, .deletes = {kOfferKey}};
   co_await meta.Commit(std::move(take));
 }

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/membership/absentees.h"
 #include "cluster/coordinator/replicas/room_for_copies.h"
 #include "cluster/protocol/worker_state.h"
 #include "records/order/digest.h"
@@ -17,7 +18,7 @@ namespace {
 constexpr const char* kReportKey = "healing/report";
 
 // A write that timed out, or one of an earlier healer, may be applied after a later one.
-constexpr Duration kRewritePeriod = 10s;
+constexpr Duration kRewritePeriod = 2 * kUpkeepPeriod;
 
 template <typename Hash>
 nlohmann::json HashToJson(std::optional<Hash> hash) {
@@ -99,7 +100,8 @@ uint64_t HashOfWorker(const Member& member) {
   if (!member.live) return 0;
   const uint64_t disk = (member.FailedItsTest() ? 2 : 0) + (member.disk_fails() ? 1 : 0);
   // The healer counts on no copy of a drained worker.
-  return HashOf({member.id(), StateOf(member.heartbeat), member.duty == Duty::kDrained ? 0 : disk});
+  const uint64_t disks = (4 * DroppedDisks(member)) + (member.duty == Duty::kDrained ? 0 : disk);
+  return HashOf({member.id(), StateOf(member.heartbeat), disks});
 }
 
 std::optional<Situation> InTerm(std::optional<HealerTerm> term, uint64_t workers) {
@@ -116,37 +118,37 @@ Task<std::optional<HealerTerm>> ReadHealerTerm(MetaStore& meta) {
   co_return HealerTerm{HashOf({static_cast<uint64_t>(claim->revision), restored.count})};
 }
 
-std::optional<Situation> SituationOf(std::optional<HealerTerm> term, const Roster& roster) {
-  return InTerm(term, HashOfWorkers(roster));
+std::optional<Situation> SituationOf(std::optional<HealerTerm> term, const Membership& membership) {
+  return InTerm(term, HashOfWorkers(membership));
 }
 
 // A worker that a release before 0.3.0 drained by its name could be any one.
-std::optional<Situation> SituationOfDrain(std::optional<HealerTerm> term, const Roster& roster,
-                                          const std::string& id) {
+std::optional<Situation> SituationOfDrain(std::optional<HealerTerm> term,
+                                          const Membership& membership, const std::string& id) {
   const std::optional<uint64_t> number = ParseId(id);
-  if (!number) return SituationOf(term, roster);
-  const Member* const worker = roster.Find(WorkerId(*number));
+  if (!number) return SituationOf(term, membership);
+  const Member* const worker = membership.Find(WorkerId(*number));
   return InTerm(term, worker == nullptr ? 0 : HashOfWorker(*worker));
 }
 
-CopySpread SpreadOwed(const Roster& roster, uint32_t copies) {
-  const uint32_t owed = roster.CopiesOwed(copies);
-  return {.copies = owed, .racks = std::min<uint32_t>(owed, RoomInRacks(roster).size())};
+CopySpread SpreadOwed(const Membership& membership, uint32_t copies) {
+  const uint32_t owed = membership.CopiesOwed(copies);
+  return {.copies = owed, .racks = std::min<uint32_t>(owed, RoomInRacks(membership).size())};
 }
 
-uint64_t HashOfWorkers(const Roster& roster) {
+uint64_t HashOfWorkers(const Membership& membership) {
   uint64_t sum = 0;
-  for (const auto& [id, member] : roster.members()) sum += HashOfWorker(member);
+  for (const auto& [id, member] : membership.members()) sum += HashOfWorker(member);
   return sum;
 }
 
-Task<std::map<std::string, Drain>> ListDrains(MetaStore& meta, const Roster& roster) {
+Task<std::map<std::string, Drain>> ListDrains(MetaStore& meta, const Membership& membership) {
   const MetaListing listing = co_await meta.List(keys::Of(keys::kDraining), 0);
   std::map<std::string, Drain> drains;
   for (const MetaEntry& entry : listing.entries) {
     drains[entry.key.substr(keys::kDraining.size())] = {entry.value, entry.revision};
   }
-  for (const auto& [id, member] : roster.members()) {
+  for (const auto& [id, member] : membership.members()) {
     if (member.duty != Duty::kLeaves) continue;
     const auto run = static_cast<int64_t>(member.heartbeat.incarnation() / 2);
     drains.try_emplace(IdText(id), Drain{.name = member.name(), .revision = -run});
@@ -170,24 +172,24 @@ Task<std::set<std::string>> ReadDamaged(MetaStore& meta) {
   co_return DecodeReport(stored->value).damaged;
 }
 
-Task<HealingStatus> ReadReport(MetaStore& meta, const Roster& roster, uint32_t copies) {
+Task<HealingStatus> ReadReport(MetaStore& meta, const Membership& membership, uint32_t copies) {
   const std::optional<MetaEntry> stored = co_await meta.Get(kReportKey);
   if (!stored) throw Error(ErrorKind::kUnavailable, "the stored data has not been checked yet");
   HealingStatus status{.report = DecodeReport(stored->value)};
   HealingReport& report = status.report;
-  const std::map<std::string, Drain> drains = co_await ListDrains(meta, roster);
+  const std::map<std::string, Drain> drains = co_await ListDrains(meta, membership);
   const std::optional<HealerTerm> term = co_await ReadHealerTerm(meta);
   if (!term || report.term != term) report.dispensable.clear();
-  const CopySpread owed = SpreadOwed(roster, copies);
+  const CopySpread owed = SpreadOwed(membership, copies);
   status.current =
-      term && report.situation == SituationOf(term, roster) && owed.AtMost(report.owed) == owed;
+      term && report.situation == SituationOf(term, membership) && owed.AtMost(report.owed) == owed;
   if (!status.current) {
-    if (!roster.HearsMost()) {
+    if (!membership.HearsMost()) {
       throw Error(ErrorKind::kUnavailable, "too few workers are heard to tell which copies exist");
     }
     report.to_check = std::max<uint64_t>({report.to_check, report.checked, 1});
   }
-  const std::map<std::string, const Member*> workers = roster.ByName();
+  const std::map<std::string, const Member*> workers = membership.ByName();
   std::map<std::string, std::string> names;
   for (const auto& [name, worker] : workers) names[IdText(worker->id())] = name;
   for (const auto& [id, drain] : drains) {
@@ -197,7 +199,7 @@ Task<HealingStatus> ReadReport(MetaStore& meta, const Roster& roster, uint32_t c
     const auto found = report.drains.find(id);
     const bool holds = term && found != report.drains.end() &&
                        found->second.revision == drain.revision &&
-                       found->second.situation == SituationOfDrain(term, roster, id);
+                       found->second.situation == SituationOfDrain(term, membership, id);
     status.drains[id] = {
         .name = names.try_emplace(id, drain.name.empty() ? id : drain.name).first->second,
         .waits_for = holds ? found->second.waits_for : "the next check"};

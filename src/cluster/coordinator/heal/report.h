@@ -30,14 +30,14 @@ Task<std::optional<HealerTerm>> ReadHealerTerm(MetaStore& meta);
 // workers.
 enum class Situation : uint64_t {};
 
-std::optional<Situation> SituationOf(std::optional<HealerTerm> term, const Roster& roster);
+std::optional<Situation> SituationOf(std::optional<HealerTerm> term, const Membership& membership);
 
 // The same with only the worker of this drain, whose end no other worker's change undoes.
-std::optional<Situation> SituationOfDrain(std::optional<HealerTerm> term, const Roster& roster,
-                                          const std::string& id);
+std::optional<Situation> SituationOfDrain(std::optional<HealerTerm> term,
+                                          const Membership& membership, const std::string& id);
 
 // The workers' part in it.
-uint64_t HashOfWorkers(const Roster& roster);
+uint64_t HashOfWorkers(const Membership& membership);
 
 struct Drain {
   std::string name;  // Of the worker when it was asked for. Empty if its key is that name, as it
@@ -47,7 +47,7 @@ struct Drain {
 };
 
 // By the end of each key, which is the worker's id. A worker that is leaving has no key.
-Task<std::map<std::string, Drain>> ListDrains(MetaStore& meta, const Roster& roster);
+Task<std::map<std::string, Drain>> ListDrains(MetaStore& meta, const Membership& membership);
 
 // Jobs, loads and rebuilds: whatever stores blobs that no document lists yet. Each has its key in
 // the metadata store, and a few words for people.
@@ -79,7 +79,7 @@ struct CopySpread {
 };
 
 // Datasets are to have `copies`, if there are enough machines.
-CopySpread SpreadOwed(const Roster& roster, uint32_t copies);
+CopySpread SpreadOwed(const Membership& membership, uint32_t copies);
 
 struct HealingReport {
   std::optional<HealerTerm> term;
@@ -130,7 +130,7 @@ Task<std::set<std::string>> ReadDamaged(MetaStore& meta);
 
 // Datasets are to have `copies`. Throws kUnavailable before the first report, and for an old one if
 // this coordinator seems cut off, so that the client asks another.
-Task<HealingStatus> ReadReport(MetaStore& meta, const Roster& roster, uint32_t copies);
+Task<HealingStatus> ReadReport(MetaStore& meta, const Membership& membership, uint32_t copies);
 
 // The body of GET /v1/healing.
 nlohmann::json ToJson(const HealingStatus& status);

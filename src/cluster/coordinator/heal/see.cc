@@ -16,44 +16,44 @@ constexpr size_t kAskedAtOnce = 64;
 
 Task<> AskForPage(RpcClient& rpc, const Member& worker, const pb::TakeStock& request,
                   pb::StockPage& page) {
-  page = co_await rpc.Ask<pb::StockPage>(worker.peer(), request, kSurveyStepPatience);
+  page = co_await rpc.Ask<pb::StockPage>(worker.peer(), request, kCallTimeout);
 }
 
-void NoteMachines(const Roster& roster, Sight& sight) {
+void NoteMachines(const Membership& membership, Sight& sight) {
   const Inventory& inventory = sight.inventory;
   const bool irreplaceable = sight.holding.kind != Holding::kEpoch;  // A source may have changed.
   sight.counts = {.wanted = inventory.copies,
-                  .owed = roster.CopiesOwed(inventory.copies),
-                  .possible = roster.CopiesPossible(inventory.copies),
+                  .owed = membership.CopiesOwed(inventory.copies),
+                  .possible = membership.CopiesPossible(inventory.copies),
                   .irreplaceable = irreplaceable};
   // A document is saved anew with each change.
-  const uint32_t of_new = roster.CopiesWritable(inventory.document_copies);
-  const uint32_t possible = roster.CopiesPossible(inventory.document_copies);
+  const uint32_t of_new = membership.CopiesWritable(inventory.document_copies);
+  const uint32_t possible = membership.CopiesPossible(inventory.document_copies);
   sight.documents_need_leavers = of_new > possible;
   sight.document_counts = {.wanted = inventory.document_copies,
-                           .owed = roster.CopiesOwed(inventory.document_copies),
+                           .owed = membership.CopiesOwed(inventory.document_copies),
                            .possible = std::min(of_new, possible),
                            .irreplaceable = irreplaceable};
-  sight.machines = roster.MachinesWritable();
-  sight.racks = RoomInRacks(roster);
-  sight.machine_names = roster.MachineNames();
+  sight.machines = membership.MachinesWritable();
+  sight.racks = RoomInRacks(membership);
+  sight.machine_names = membership.MachineNames();
 }
 
 }  // namespace
 
-Task<Stock> Stock::Take(Fleet fleet) {
-  Stock stock;
-  stock.begun_ = fleet.host.Now();
+Task<BlobSummary> BlobSummary::Take(Fleet fleet) {
+  BlobSummary blob_summary;
+  blob_summary.begun_ = fleet.host.Now();
   std::vector<const Member*> workers;
-  for (const auto& [id, member] : fleet.roster.members()) {
+  for (const auto& [id, member] : fleet.membership.members()) {
     if (member.live) workers.push_back(&member);
   }
   co_await ForEach(fleet.host, workers.size(), kAskedAtOnce,
-                   [&](size_t index) { return stock.Ask(fleet, *workers[index]); });
-  co_return stock;
+                   [&](size_t index) { return blob_summary.Ask(fleet, *workers[index]); });
+  co_return blob_summary;
 }
 
-Task<> Stock::Ask(Fleet fleet, const Member& worker) {
+Task<> BlobSummary::Ask(Fleet fleet, const Member& worker) {
   for (pb::TakeStock request;;) {
     pb::StockPage page;
     Task<> gone =
@@ -61,7 +61,7 @@ Task<> Stock::Ask(Fleet fleet, const Member& worker) {
     const Result<> answer = co_await Try(
         Race(fleet.host, AskForPage(fleet.rpc, worker, request, page), std::move(gone)));
     if (!answer.ok()) {
-      fleet.roster.Doubt(worker.id());
+      fleet.membership.Doubt(worker.id());
       co_return unanswered_.push_back(worker.id());
     }
     for (int index = 0; index < page.owners_size(); ++index) {
@@ -77,7 +77,7 @@ Task<> Stock::Ask(Fleet fleet, const Member& worker) {
   }
 }
 
-const Stock::Owner& Stock::Of(OwnerId owner) const {
+const BlobSummary::Owner& BlobSummary::Of(OwnerId owner) const {
   static const Owner kNowhere;
   const auto found = owners_.find(owner);
   return found == owners_.end() ? kNowhere : found->second;
@@ -93,11 +93,11 @@ bool Sight::CanSpread(const std::vector<WorkerId>& holders) const {
 
 Task<Sight> See(CoordinatorContext& coordinator, Holding holding, SurveyScope scope) {
   Sight sight{.holding = holding, .inventory = co_await FindInventory(coordinator, holding)};
-  Roster& roster = coordinator.fleet.roster;
-  co_await roster.Settled();
-  NoteMachines(roster, sight);
+  Membership& membership = coordinator.fleet.membership;
+  co_await membership.Settled();
+  NoteMachines(membership, sight);
   scope.owner = holding.owner;
-  if (holding.kind == Holding::kUpload && !roster.maintenance().empty()) {
+  if (holding.kind == Holding::kUpload && !membership.maintenance().empty()) {
     // Its parts are joined only with all their copies.
     const StoredDataset upload = co_await coordinator.catalog.datasets.Get(holding.owner);
     scope.awaits_maintenance = sight.inventory.pointers.size() < upload->parts();
@@ -106,7 +106,7 @@ Task<Sight> See(CoordinatorContext& coordinator, Holding holding, SurveyScope sc
   scope.document_counts = sight.document_counts;
   sight.survey =
       co_await Survey::Take(coordinator.fleet, sight.inventory.AllBlobs(), std::move(scope));
-  NoteMachines(roster, sight);
+  NoteMachines(membership, sight);
   co_return sight;
 }
 

@@ -16,7 +16,7 @@ namespace eshuf {
 
 // Which owners each worker has blobs of, in short. That takes one request for each worker however
 // many datasets and epochs there are, and tells which of them have changed.
-class Stock {
+class BlobSummary {
  public:
   struct Owner {
     uint64_t fingerprint = 0;    // As a Survey's.
@@ -25,7 +25,7 @@ class Stock {
   };
 
   // Of the live workers that answer. One that IsProbablyGone is not waited for.
-  static Task<Stock> Take(Fleet fleet);
+  static Task<BlobSummary> Take(Fleet fleet);
 
   [[nodiscard]] const Owner& Of(OwnerId owner) const;
   [[nodiscard]] const std::vector<WorkerId>& answered() const { return answered_; }

@@ -30,20 +30,20 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kTick = 500ms;
+constexpr Duration kTick = kSlowPoll / 2;
 
 // Both grow with what is stored, which keeps the load on the store and on the workers the same.
-constexpr Duration kListingPause = 2s;
-constexpr Duration kListingPauseForEachHolding = 200us;
-constexpr Duration kStockPause = 5s;
-constexpr Duration kStockPauseForEachOwner = 2ms;
+constexpr Duration kListingPause = 2 * kSlowPoll;
+constexpr FixedDuration kListingPauseForEachHolding = 200us;
+constexpr FixedDuration kSummaryPauseForEachOwner = 2ms;
 
 constexpr uint64_t kLargeBytes = 256 * kMiB;
 constexpr std::array<size_t, kLanes> kLooksAtOnce = {64, 4, 8, 8};
 constexpr size_t kRebuildsAskedMax = 256;
-constexpr Duration kLopsidedPause = 30s;
-constexpr Duration kQuietAfter = 30s;
-constexpr Duration kRegroupingPause = 5min;  // Between its passes, while large jobs keep running.
+constexpr Duration kLopsidedPause = 6 * kUpkeepPeriod;
+constexpr Duration kQuietAfter = 6 * kUpkeepPeriod;
+// Between its passes, while large jobs keep running.
+constexpr Duration kRegroupingPause = 60 * kUpkeepPeriod;
 constexpr size_t kTroubledShownMax = 1000;
 
 // All that decides how a worker's copies count.
@@ -81,7 +81,7 @@ class Rounds {
       : coordinator_(&coordinator),
         host_(&coordinator.host),
         meta_(&coordinator.catalog.meta),
-        roster_(&coordinator.fleet.roster),
+        membership_(&coordinator.fleet.membership),
         board_(&board),
         healer_{.coordinator = coordinator, .rebuilder = rebuilder},
         agenda_(&healer_.agenda),
@@ -90,15 +90,15 @@ class Rounds {
 
   // Returns once a coordinator that hears more workers wants to take over.
   Task<> Run() {
-    co_await roster_->Settled();
+    co_await membership_->Settled();
     damaged_ = co_await ReadDamaged(*meta_);
-    co_await TakeStock();
+    co_await RefreshSummary();
     co_await ListHoldings();
     agenda_->Reconsider([](Holding, const Finding&) { return size_t{1}; });
     TaskGroup tasks(*host_);
     tasks.Spawn(Repeat(kBoardPeriod / 2, [this] { return FollowJobs(); }));
     tasks.Spawn(Repeat(kTick, [this] { return FollowCatalog(); }));
-    tasks.Spawn(Repeat(kTick / 2, [this] { return FollowHolders(); }));
+    tasks.Spawn(Repeat(kReviewInterval, [this] { return FollowHolders(); }));
     tasks.Spawn(Repeat(kReviewInterval, [this] { return HoldBackJobs(); }));
     tasks.Spawn(Repeat(kTick, [this] { return FollowFleet(); }));
     tasks.Spawn(Repeat(kTick, [this] { return FollowSituation(); }));
@@ -112,7 +112,7 @@ class Rounds {
         tasks.Spawn(AtPriority(*host_, Priority::kBackground, Serve(static_cast<Lane>(lane))));
       }
     }
-    co_await UntilRelieved(*host_, *meta_, *roster_);
+    co_await UntilRelieved(*host_, *meta_, *membership_);
   }
 
  private:
@@ -146,14 +146,37 @@ class Rounds {
     }
   }
 
+  // A loss counts for kRestartMax, so no rescue pauses jobs for longer without a further one.
   Task<> HoldBackJobs() {
-    if (healer_.copier.IsRescuing()) roster_->MakeWayForRescues();
-    co_return;
+    if (!healer_.copier.IsRescuing()) co_return;
+    membership_->MakeWayForRescues();
+    if (healer_.copier.MovesLastCopies() && LossesNeedAllLinks(*membership_, {}))
+      membership_->PauseJobsForRescues();
+  }
+
+  // The spares of two epochs can wait for a pause between the jobs. If none comes, spares take as
+  // much of the links as they need, until they have nearly caught up.
+  [[nodiscard]] bool AreSparesBehind() const {
+    uint64_t largest_job = 0;
+    for (const auto& [id, job] : board_->jobs()) {
+      if (job.state() != pb::JobRecord::RUNNING) continue;
+      largest_job = std::max(largest_job, BytesAsStored(job));
+    }
+    uint64_t missing = 0;
+    uint64_t of_one_epoch = 0;
+    for (const auto& [holding, finding] : agenda_->all()) {
+      if (holding.kind != Holding::kEpoch) continue;
+      missing += finding.left.bytes_missing;
+      of_one_epoch = std::max(of_one_epoch, finding.left.bytes_missing);
+    }
+    if (spares_are_behind_) return missing > largest_job / 2;
+    return missing - of_one_epoch > largest_job * 3 / 2;
   }
 
   void NoteLargeJobs(bool running) {
     healer_.large_jobs_running = running;
-    healer_.copier.SetLargeJobsRunning(running);
+    spares_are_behind_ = running && AreSparesBehind();
+    healer_.copier.SetLargeJobsRunning(running, spares_are_behind_ && !drains_.AnyWaits());
     if (running) quiet_from_ = host_->Now() + kQuietAfter;
     const bool is_overdue =
         host_->Now() > healer_.regrouped_at + kRegroupingPause && !drains_.AnyWaits();
@@ -178,14 +201,16 @@ class Rounds {
 
   Task<> FollowCatalog() {
     co_await host_->Sleep(kListingPause + (kListingPauseForEachHolding * agenda_->all().size()));
-    const uint64_t generation = roster_->generation();
+    const uint64_t generation = membership_->generation();
     co_await ListHoldings();
     listed_in_ = generation;
   }
 
-  // After a worker has come or gone, and while one disk fills up long before another.
+  // After a worker has come or gone, while one disk fills up long before another, and while a slow
+  // worker lacks its share.
   Task<> EvenOut() {
-    const bool is_due = host_->Now() - evened_at_ > kLopsidedPause && healer_.balance.IsLopsided();
+    const bool is_due = host_->Now() - evened_at_ > kLopsidedPause &&
+                        (healer_.balance.IsLopsided() || healer_.balance.any_slow());
     if (std::exchange(evened_in_, listed_in_) == listed_in_ && !is_due) co_return;
     evened_at_ = host_->Now();
     co_await healer_.EvenOut();
@@ -235,13 +260,13 @@ class Rounds {
     const auto graces_over = [&](WorkerId worker) {
       const std::array graces{kHealingGrace, kDocumentGrace,
                               healer_.jobs_running ? kHealingGraceBesideJobs : kHealingGrace};
-      const Duration silence = roster_->Silence(worker);
+      const Duration silence = membership_->Silence(worker);
       return std::ranges::count_if(graces, [&](Duration grace) { return silence > grace; });
     };
-    FleetState state{.generation = roster_->generation(),
+    FleetState state{.generation = membership_->generation(),
                      .unheard = {.graces_over = graces_over(WorkerId())}};
-    for (const auto& [id, member] : roster_->members()) {
-      state.workers[id] = {.live = member.live && !IsProbablyGone(*roster_, member),
+    for (const auto& [id, member] : membership_->members()) {
+      state.workers[id] = {.live = member.live && !IsProbablyGone(*membership_, member),
                            .failed_its_test = member.FailedItsTest(),
                            .duty = member.duty,
                            .incarnation = member.heartbeat.incarnation(),
@@ -251,58 +276,63 @@ class Rounds {
     return state;
   }
 
-  // The holdings of the workers that have changed get their looks at once, since a stock may wait
-  // for a slow worker. The copying of all others goes on.
+  // The holdings of the workers that have changed get their looks at once, since a blob summary may
+  // wait for a slow worker. The copying of all others goes on.
   Task<> FollowHolders() {
     const FleetState before = std::exchange(holders_state_, StateOfFleet());
     if (before == holders_state_) co_return;
     agenda_->Reconsider([&](Holding holding, const Finding& finding) {
       std::set<WorkerId> changed;
+      // The end of a grace changes nothing for a plan that is under way and waits for nobody.
+      const bool awaits_none =
+          finding.is_busy() && finding.seen_from == finding.begun && finding.left.copies_away == 0;
       const auto note = [&](WorkerId worker) {
-        if (before.Of(worker) != holders_state_.Of(worker)) changed.insert(worker);
+        Standing was = before.Of(worker);
+        if (awaits_none) was.graces_over = holders_state_.Of(worker).graces_over;
+        if (was != holders_state_.Of(worker)) changed.insert(worker);
       };
       std::ranges::for_each(std::views::keys(finding.stored_bytes), note);
-      std::ranges::for_each(healer_.stock.Of(holding.owner).workers, note);
+      std::ranges::for_each(healer_.blob_summary.Of(holding.owner).workers, note);
       return changed.size();
     });
   }
 
   // A worker may have got its first copies of a holding just before its drain began.
-  void NoteNewDrainingHolders(const Stock& before) {
+  void NoteNewDrainingHolders(const BlobSummary& before) {
     agenda_->Reconsider([&](Holding holding, const Finding& /*finding*/) -> size_t {
       const auto is_new = [&](WorkerId worker) {
-        return roster_->Drains(worker) &&
+        return membership_->Drains(worker) &&
                std::ranges::count(before.Of(holding.owner).workers, worker) == 0;
       };
-      return std::ranges::count_if(healer_.stock.Of(holding.owner).workers, is_new);
+      return std::ranges::count_if(healer_.blob_summary.Of(holding.owner).workers, is_new);
     });
   }
 
   Task<> FollowFleet() {
-    const bool blocks_arrive = host_->Now() - kLoadsHearOfDrains < roster_->last_drain_began();
-    const Duration pause = (blocks_arrive ? kTick : kStockPause) +
-                           (kStockPauseForEachOwner * healer_.stock.owners().size());
-    if (StateOfFleet() != state_ || host_->Now() > healer_.stock.begun() + pause) {
-      co_await TakeStock();
+    const bool blocks_arrive = host_->Now() - kLoadsHearOfDrains < membership_->last_drain_began();
+    const Duration pause = (blocks_arrive ? kTick : kUpkeepPeriod) +
+                           (kSummaryPauseForEachOwner * healer_.blob_summary.owners().size());
+    if (StateOfFleet() != state_ || host_->Now() > healer_.blob_summary.begun() + pause) {
+      co_await RefreshSummary();
     }
   }
 
-  Task<> TakeStock() {
-    const Semaphore::Permit turn = co_await stocktaking_.Acquire();
+  Task<> RefreshSummary() {
+    const Semaphore::Permit turn = co_await refreshing_summary_.Acquire();
     co_await FollowHolders();
     FleetState state = holders_state_;
-    Stock stock = co_await Stock::Take(coordinator_->fleet);
-    const Stock stock_before = std::exchange(healer_.stock, std::move(stock));
-    healer_.copier.ForgetCopiesMadeBefore(stock_before.begun());
-    agenda_->Compare(healer_.stock);
+    BlobSummary blob_summary = co_await BlobSummary::Take(coordinator_->fleet);
+    const BlobSummary summary_before = std::exchange(healer_.blob_summary, std::move(blob_summary));
+    healer_.copier.ForgetCopiesMadeBefore(summary_before.begun());
+    agenda_->Compare(healer_.blob_summary);
     const bool changed = state != state_;
     state_ = std::move(state);
     if (changed) {
       ++healer_.fleet_changes;
-      NoteNewDrainingHolders(stock_before);
+      NoteNewDrainingHolders(summary_before);
     }
-    const uint32_t possible = roster_->CopiesWritable(coordinator_->options.DocumentCopies());
-    const RoomByRack room = RoomInRacks(*roster_);
+    const uint32_t possible = membership_->CopiesWritable(coordinator_->options.DocumentCopies());
+    const RoomByRack room = RoomInRacks(*membership_);
     const auto has_room = [&](uint64_t rack) { return room.contains(rack) && room.at(rack); };
     const size_t racks = std::min<size_t>(room.size(), possible);
     for (auto& [holding, finding] : agenda_->all()) {
@@ -322,7 +352,7 @@ class Rounds {
     for (const auto& [holding, finding] : agenda_->all()) {
       if (finding.is_busy()) agenda_->AskForLook(holding);
     }
-    co_await TakeStock();
+    co_await RefreshSummary();
     co_await ListHoldings();
     term_ = term;
     co_await agenda_->CatchUp();
@@ -330,8 +360,8 @@ class Rounds {
 
   Task<> FollowSituation() {
     const std::optional<HealerTerm> term = co_await ReadHealerTerm(*meta_);
-    const std::optional<Situation> situation = SituationOf(term, *roster_);
-    const CopySpread owed = SpreadOwed(*roster_, coordinator_->options.DocumentCopies());
+    const std::optional<Situation> situation = SituationOf(term, *membership_);
+    const CopySpread owed = SpreadOwed(*membership_, coordinator_->options.DocumentCopies());
     checked_for_ = checked_for_.AtMost(owed);
     if (!situation || (situation == checked_in_ && owed == checked_for_)) co_return;
     checked_in_.reset();
@@ -345,21 +375,22 @@ class Rounds {
 
   Task<> FollowNewerData() {
     co_await newer_data_.Follow();
-    co_await host_->Sleep(kStockPause + (kStockPauseForEachOwner * healer_.stock.owners().size()));
+    co_await host_->Sleep(kUpkeepPeriod +
+                          (kSummaryPauseForEachOwner * healer_.blob_summary.owners().size()));
   }
 
   // What is missing may be on any worker that does not answer.
   Task<Dependence> CheckDataOf(std::set<WorkerId> draining) {
     const bool any_orphans = co_await unlisted_.AnyOrphans();
-    co_await TakeStock();
+    co_await RefreshSummary();
     co_await ListHoldings();
-    const std::vector<WorkerId> unanswered = healer_.stock.unanswered();
+    const std::vector<WorkerId> unanswered = healer_.blob_summary.unanswered();
     Dependence needed = co_await DependenceOn(healer_, std::move(draining));
     needed.workers.merge(co_await unlisted_.Run());
     needed.on_all_silent |= any_orphans;
     for (const WorkerId id : unanswered) {
       // One that is leaving may have blocks of a load, which a notice does not wait for.
-      const Member& worker = *roster_->Find(id);
+      const Member& worker = *membership_->Find(id);
       if (needed.on_all_silent || (worker.duty == Duty::kLeaves && !worker.disk_fails()))
         needed.workers.insert(id);
     }
@@ -374,11 +405,14 @@ class Rounds {
     uint64_t largest_lost = 0;
     uint64_t bytes_without_spare = 0;
     std::map<WorkerId, uint64_t> stored_without_spare;
-    const double exposure = ExposureOfSpared(*roster_, coordinator_->options.copies);
+    uint64_t stored_with_spare = 0;
+    BytesByDomains spared;
     bool copying_datasets = false;
+    StoredBytesByWorker of_datasets;
     for (const auto& [holding, finding] : agenda_->all()) {
       if (holding.kind != Holding::kEpoch) {
         copying_datasets |= finding.is_busy() && finding.left.copies_missing > 0;
+        for (const auto& [worker, bytes] : finding.stored_bytes) of_datasets[worker] += bytes;
         continue;
       }
       bytes_lost += finding.left.bytes_lost;
@@ -388,9 +422,10 @@ class Rounds {
         if (finding.listed.bytes_without_spare > 0) {
           stored_without_spare[worker] += bytes;
         } else {
-          bytes_without_spare += static_cast<uint64_t>(static_cast<double>(bytes) * exposure);
+          stored_with_spare += bytes;
         }
       }
+      for (const auto& [domains, bytes] : finding.spared_bytes) spared[domains] += bytes;
       const bool is_due = !finding.rebuild.at || finding.rebuild.IsDue(host_->Now());
       if (has_lost(finding) && is_due && !copying_datasets &&
           healer_.rebuilding.size() < kRebuildsAskedMax &&
@@ -400,9 +435,12 @@ class Rounds {
       }
     }
     healer_.copier.set_bytes_lost(bytes_lost);
+    healer_.copier.set_stored_bytes(std::move(of_datasets));
     healer_.GatherRoom(largest_lost);
-    roster_->set_room_kept(RoomToKeepFree(*roster_, bytes_without_spare, stored_without_spare,
-                                          coordinator_->options.copies));
+    const uint32_t copies = coordinator_->options.copies;
+    bytes_without_spare += ExposureOfSpared(*membership_, copies, stored_with_spare, spared);
+    membership_->set_room_kept(
+        RoomToKeepFree(*membership_, bytes_without_spare, stored_without_spare, copies));
   }
 
   Task<> Review() {
@@ -447,7 +485,7 @@ class Rounds {
   CoordinatorContext* coordinator_;
   Host* host_;
   MetaStore* meta_;
-  Roster* roster_;
+  Membership* membership_;
   const Board* board_;
   Healer healer_;
   Agenda* agenda_;
@@ -456,15 +494,16 @@ class Rounds {
   DrainWatch drains_;
   ReportWriter reports_;
   Semaphore listing_{1};
-  Semaphore stocktaking_{1};
+  Semaphore refreshing_summary_{1};
   Running running_;
+  bool spares_are_behind_ = false;
   std::set<std::string> damaged_;  // By the last report, which may be another healer's.
-  uint64_t listed_in_ = 0;  // The roster's generation before the last listing. So is the next.
+  uint64_t listed_in_ = 0;  // The membership's generation before the last listing. So is the next.
   uint64_t evened_in_ = 0;
   Instant evened_at_;
   Instant quiet_from_ = host_->Now() + kQuietAfter;
   Instant listed_at_ = Instant::min();
-  FleetState state_;                // At the last stock.
+  FleetState state_;                // At the last blob summary.
   FleetState holders_state_;        // That the agenda has been told of.
   std::optional<HealerTerm> term_;  // In which the holdings have been listed.
   std::optional<Situation> checked_in_;
@@ -474,7 +513,7 @@ class Rounds {
 
 Task<HttpResponse> GetReport(CoordinatorContext& coordinator, const ApiCall& /*call*/) {
   const HealingStatus status = co_await ReadReport(
-      coordinator.catalog.meta, coordinator.fleet.roster, coordinator.options.DocumentCopies());
+      coordinator.catalog.meta, coordinator.fleet.membership, coordinator.options.DocumentCopies());
   co_return JsonResponse(ToJson(status));
 }
 
@@ -486,9 +525,9 @@ Task<> ServeHealing(CoordinatorContext& coordinator, const Board& board, Rebuild
     Rounds rounds(coordinator, board, rebuilder);
     Result<bool> healed = co_await Try(
         WhileClaiming(coordinator.host, coordinator.catalog.meta, kHealerKey, rounds.Run()));
-    coordinator.fleet.roster.set_room_kept(std::nullopt);
+    coordinator.fleet.membership.set_room_kept(std::nullopt);
     (void)co_await Try(
-        RelieveHealer(coordinator.host, coordinator.catalog.meta, coordinator.fleet.roster));
+        RelieveHealer(coordinator.host, coordinator.catalog.meta, coordinator.fleet.membership));
     co_await coordinator.host.Sleep(kClaimPause * (healed.ok() && healed.value() ? 3 : 1));
   }
 }

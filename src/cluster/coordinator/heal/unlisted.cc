@@ -42,8 +42,8 @@ class Pass {
     charge_->needed.clear();
     std::vector<WorkerId> leaving;
     std::vector<WorkerId> staying;
-    for (const WorkerId worker : healer_->stock.Of(charge_->owner).workers) {
-      (fleet_.roster.Drains(worker) ? leaving : staying).push_back(worker);
+    for (const WorkerId worker : healer_->blob_summary.Of(charge_->owner).workers) {
+      (fleet_.membership.Drains(worker) ? leaving : staying).push_back(worker);
     }
     co_await ForEach(fleet_.host, leaving.size(), kAskedAtOnce,
                      [&](size_t index) { return Ask(leaving[index], /*drains=*/true); });
@@ -68,12 +68,12 @@ class Pass {
   };
 
   Task<> Ask(WorkerId id, bool drains) {
-    const Member& worker = *fleet_.roster.Find(id);
+    const Member& worker = *fleet_.membership.Find(id);
     pb::ListBlobs request;
     request.set_owner(charge_->owner);
     request.set_as_marks(!drains);
     auto held = co_await Try(
-        ListBlobsUnlessGone(fleet_, worker, request, kSurveyStepPatience + fleet_.roster.slack()));
+        ListBlobsUnlessGone(fleet_, worker, request, kCallTimeout + fleet_.membership.slack()));
     if (!held.ok()) {
       if (drains) charge_->needed.insert(id);
       co_return;
@@ -104,8 +104,8 @@ class Pass {
     const uint32_t all = is_segment ? options.copies : options.DocumentCopies();
     const uint32_t wanted = std::min(all, copies_max_);
     const CopyCounts counts{.wanted = wanted,
-                            .owed = fleet_.roster.CopiesOwed(wanted),
-                            .possible = fleet_.roster.CopiesPossible(wanted)};
+                            .owed = fleet_.membership.CopiesOwed(wanted),
+                            .possible = fleet_.membership.CopiesPossible(wanted)};
     Copies copies = CountCopies(found.holders, counts);
     while (counts.Missing(copies) > 0) {
       if (batch_.called_off()) co_return;
@@ -149,7 +149,7 @@ std::vector<std::string> PrefixesOfLoads(std::span<const ListedLoad> loads, Owne
 
 Task<bool> UnlistedRescue::AnyOrphans() {
   std::vector<OwnerId> held;
-  for (const auto& [owner, where] : healer_->stock.owners()) held.push_back(owner);
+  for (const auto& [owner, where] : healer_->blob_summary.owners()) held.push_back(owner);
   const Census census = co_await healer_->coordinator.catalog.owners.TakeCensus();
   co_return std::ranges::any_of(held, [&](OwnerId owner) { return census.IsOrphan(owner); });
 }
@@ -158,10 +158,11 @@ Task<std::set<WorkerId>> UnlistedRescue::Run() {
   const Semaphore::Permit turn = co_await turns_.Acquire();
   CoordinatorContext& coordinator = healer_->coordinator;
   const std::function<bool()> is_outdated = healer_->WatchFleet();
-  std::erase_if(settled_,
-                [&](const auto& one) { return healer_->stock.Of(one.first).draining_part == 0; });
+  std::erase_if(settled_, [&](const auto& one) {
+    return healer_->blob_summary.Of(one.first).draining_part == 0;
+  });
   std::map<OwnerId, uint64_t> news;
-  for (const auto& [owner, held] : healer_->stock.owners()) {
+  for (const auto& [owner, held] : healer_->blob_summary.owners()) {
     const uint64_t mark = held.draining_part + healer_->fleet_changes;
     if (held.draining_part != 0 && settled_[owner] != mark) news[owner] = mark;
   }

@@ -17,8 +17,8 @@ class UnlistedRescue {
  public:
   explicit UnlistedRescue(Healer& healer) : healer_(&healer) {}
 
-  // Copies what the healer's stock shows, and returns the workers that are still needed. Cheap
-  // unless there is something new to copy.
+  // Copies what the healer's blob summary shows, and returns the workers that are still needed.
+  // Cheap unless there is something new to copy.
   Task<std::set<WorkerId>> Run();
 
   // Nothing tells what those lack, so a silent worker may have their last copies.

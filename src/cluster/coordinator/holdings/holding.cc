@@ -5,9 +5,10 @@
 #include <utility>
 
 #include "cluster/coordinator/catalog/keys.h"
-#include "cluster/coordinator/context/shelf_keeper.h"
+#include "cluster/coordinator/context/mirror_keeper.h"
 #include "cluster/coordinator/replicas/room_for_copies.h"
 #include "cluster/store/remote_blobs.h"
+#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -23,7 +24,7 @@ Task<bool> SwapPart(MetaStore& meta, Stored<pb::PartRecord> part, pb::Blob docum
 
 // Of a dataset in place, only the keys are blobs.
 bool CanRegainBlobs(const pb::DatasetContents& contents) {
-  return contents.has_source() || AreKeysShelved(contents);
+  return contents.has_source() || AreKeysMirrored(contents);
 }
 
 // Most pieces of a changed document are shared with the one before.
@@ -50,18 +51,18 @@ Task<pb::Blob> SaveChanged(CoordinatorContext& coordinator, const pb::Blob& blob
 }
 
 // Readers wait for a document that lists what was rebuilt or found, so a full disk goes without it.
-uint32_t CopiesForReaders(const Roster& roster, Holding holding, const pb::Blob& document,
+uint32_t CopiesForReaders(const Membership& membership, Holding holding, const pb::Blob& document,
                           uint32_t copies) {
   if (holding.kind != Holding::kEpoch) return copies;
-  return std::clamp(MachinesWithRoom(roster, 2 * document.size(), DiskUse::kWork), 1U, copies);
+  return std::clamp(MachinesWithRoom(membership, 2 * document.size(), DiskUse::kWork), 1U, copies);
 }
 
 // An epoch without a source is of no use once all workers are lost, and can otherwise be made
 // again.
-Task<bool> ShelveAndSwap(CoordinatorContext& coordinator, Holding holding, const Inventory& records,
+Task<bool> MirrorAndSwap(CoordinatorContext& coordinator, Holding holding, const Inventory& records,
                          const Pointer& pointer, pb::Blob saved, bool vital) {
   if (holding.kind != Holding::kEpoch || records.has_source) {
-    co_await coordinator.documents.shelves().Keep(saved, vital);
+    co_await coordinator.documents.mirrors().Keep(saved, vital);
   }
   const bool swapped = co_await pointer.swap(saved, {});
   if (swapped && saved.name() != pointer.document.name())
@@ -77,14 +78,14 @@ Task<bool> Publish(CoordinatorContext& coordinator, Holding holding, const Inven
   pb::Blob saved;
   if (holding.kind == Holding::kEpoch) {
     // An epoch can be made again, so it is better served from one machine than not at all.
-    copies = std::clamp(coordinator.fleet.roster.MachinesWritable(), 1U, copies);
+    copies = std::clamp(coordinator.fleet.membership.MachinesWritable(), 1U, copies);
     saved = co_await SaveChanged(coordinator, base, documents.Epoch(base), changes, copies);
   } else {
     saved = co_await SaveChanged(coordinator, base, documents.Dataset(base), changes, copies);
   }
   if (saved.SerializeAsString() == pointer.document.SerializeAsString()) co_return true;
-  // A shelf keeps the earlier document until it has this one, and a search can go on from either.
-  co_return co_await ShelveAndSwap(coordinator, holding, records, pointer, std::move(saved),
+  // A mirror keeps the earlier document until it has this one, and a search can go on from either.
+  co_return co_await MirrorAndSwap(coordinator, holding, records, pointer, std::move(saved),
                                    /*vital=*/false);
 }
 
@@ -119,7 +120,7 @@ Task<Inventory> ReadRecords(CoordinatorContext& coordinator, Holding holding) {
     inventory.pointers.push_back({set->contents().document(), set.revision, swap});
   } else {
     const std::optional<StoredJob> job = co_await catalog.jobs.Get(holding.job());
-    if (!job) throw Error(ErrorKind::kNotFound, "there is no job {}", IdText(holding.owner));
+    if (!job) throw Error(codes::kNoJob, "there is no job {}", IdText(holding.owner));
     const auto swap = [&catalog, job = *job](pb::Blob document, MetaTransaction with) {
       StoredJob changed = job;
       *changed.record.mutable_document() = std::move(document);
@@ -174,7 +175,7 @@ Task<> PublishHolders(CoordinatorContext& coordinator, Holding holding, HolderCh
     for (const Pointer& pointer : records.pointers) {
       uint32_t copies = records.document_copies;
       if (surveyed.empty()) {
-        copies = CopiesForReaders(coordinator.fleet.roster, holding, pointer.document, copies);
+        copies = CopiesForReaders(coordinator.fleet.membership, holding, pointer.document, copies);
       }
       done &= co_await Publish(coordinator, holding, records, pointer, pointer.document, changes,
                                copies);
@@ -190,7 +191,7 @@ Task<> PublishDocument(CoordinatorContext& coordinator, Holding holding, pb::Blo
     const pb::Blob saved = co_await SaveDocument(coordinator.fleet, holding.owner,
                                                  document->pieces(), records.document_copies);
     coordinator.documents.Remember(saved, document);
-    co_await ShelveAndSwap(coordinator, holding, records, pointer, saved, /*vital=*/records.cached);
+    co_await MirrorAndSwap(coordinator, holding, records, pointer, saved, /*vital=*/records.cached);
   }
 }
 
@@ -201,7 +202,7 @@ Task<> ReplaceDocument(CoordinatorContext& coordinator, Holding holding, pb::Blo
   for (const Pointer& pointer : records.pointers) {
     if (pointer.document.SerializeAsString() != lost.SerializeAsString()) continue;
     const uint32_t copies =
-        CopiesForReaders(coordinator.fleet.roster, holding, found, records.document_copies);
+        CopiesForReaders(coordinator.fleet.membership, holding, found, records.document_copies);
     co_await Publish(coordinator, holding, records, pointer, found, changes, copies);
   }
 }

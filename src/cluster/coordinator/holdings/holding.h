@@ -40,8 +40,8 @@ struct Pointer {
 struct Inventory {
   // One, or one for each part of an upload. A job that has given way has none yet.
   std::vector<Pointer> pointers;
-  BlobList blobs;       // That their documents list.
-  uint32_t copies = 0;  // Wanted of each of those.
+  BlobList blobs;       // The blobs that the pointers' documents list.
+  uint32_t copies = 0;  // The copies wanted of each blob.
   uint32_t document_copies = 0;
   StoredJob job;            // Of an epoch.
   bool has_source = false;  // Of an epoch: one of its datasets has.

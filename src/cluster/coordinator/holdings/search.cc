@@ -16,7 +16,7 @@ namespace eshuf {
 namespace {
 
 // After one in vain, since it asks all workers.
-constexpr Duration kSearchPause = 1s;
+constexpr Duration kSearchPause = kSlowPoll;
 
 // More are had sooner from one listing of all.
 constexpr size_t kDatasetsReadOneByOne = 64;
@@ -108,15 +108,15 @@ Task<std::vector<Document>> CandidatesFor(CoordinatorContext& coordinator, Holdi
   co_return candidates;
 }
 
-bool MayBeRestarting(const Roster& roster, WorkerId worker) {
-  return roster.Silence(worker) > 0s && roster.Silence(worker) <= kDocumentGrace;
+bool MayBeRestarting(const Membership& membership, WorkerId worker) {
+  return membership.Silence(worker) > 0s && membership.Silence(worker) <= kDocumentGrace;
 }
 
 // While a holder may return, no other document is taken: it may list fewer of the copies, or cut
 // other segments. But if one holder has deleted it, it has been replaced.
-bool MayReturn(const Roster& roster, const pb::Blob& document, const Copies& copies) {
+bool MayReturn(const Membership& membership, const pb::Blob& document, const Copies& copies) {
   const auto is_restarting = [&](WorkerId worker) {
-    return roster.Find(worker) != nullptr && MayBeRestarting(roster, worker);
+    return membership.Find(worker) != nullptr && MayBeRestarting(membership, worker);
   };
   const bool all_silent = std::cmp_equal(copies.gone.size(), document.holders_size());
   return !copies.away.empty() || (all_silent && std::ranges::any_of(copies.gone, is_restarting));
@@ -156,7 +156,7 @@ Task<> SearchForDocuments(CoordinatorContext& coordinator, Holding holding) {
   BlobList pointers;
   for (const Document& document : pointed_to) pointers.Append(BlobList(document.blob));
   const Survey survey = co_await Survey::Take(coordinator.fleet, pointers);
-  std::optional<Shelves::Listing> shelved;
+  std::optional<DocumentMirrors::Listing> mirrored;
   for (const Document& document : pointed_to) {
     const Copies copies = survey.Of(document.blob);
     const std::vector<WorkerId> workers = copies.Readable();
@@ -167,11 +167,11 @@ Task<> SearchForDocuments(CoordinatorContext& coordinator, Holding holding) {
       stand_ins.emplace_back(document.blob)
           .mutable_holders()
           ->Assign(workers.begin(), workers.end());
-    } else if (!MayReturn(coordinator.fleet.roster, document.blob, copies)) {
-      if (!shelved) shelved = co_await coordinator.documents.shelves().DocumentsOf(holding.owner);
-      std::map<std::string, pb::Blob> others = shelved->documents;
+    } else if (!MayReturn(coordinator.fleet.membership, document.blob, copies)) {
+      if (!mirrored) mirrored = co_await coordinator.documents.mirrors().DocumentsOf(holding.owner);
+      std::map<std::string, pb::Blob> others = mirrored->documents;
       for (const auto& [mark, other] : survey.documents()) others[other.name()] = other;
-      // One that a slow shelf has is not lost.
+      // One that a slow mirror has is not lost.
       if (const auto same = others.extract(document.blob.name()))
         others = {{same.key(), same.mapped()}};
       for (auto& [name, other] : others) stand_ins.push_back(std::move(other));
@@ -181,7 +181,7 @@ Task<> SearchForDocuments(CoordinatorContext& coordinator, Holding holding) {
     if (!candidates.empty()) co_await Replace(coordinator, holding, document, candidates);
   }
   if (!survey.all_answered()) throw Error(ErrorKind::kUnavailable, "a worker does not answer");
-  if (shelved && !shelved->is_conclusive) {
+  if (mirrored && !mirrored->is_conclusive) {
     throw Error(ErrorKind::kUnavailable, "too few coordinators answer");
   }
 }
@@ -205,7 +205,8 @@ Task<HolderChanges> UnlistedHolders(Host& host, const Survey& survey) {
 Task<bool> IsLost(Fleet fleet, pb::Blob document) {
   const Copies copies = (co_await Survey::Take(fleet, BlobList(document))).Of(document);
   co_return !copies.readable() && copies.away.empty() &&
-      std::ranges::none_of(copies.gone, std::bind_front(MayBeRestarting, std::ref(fleet.roster)));
+      std::ranges::none_of(copies.gone,
+                           std::bind_front(MayBeRestarting, std::ref(fleet.membership)));
 }
 
 Task<Inventory> FindInventory(CoordinatorContext& coordinator, Holding holding) {

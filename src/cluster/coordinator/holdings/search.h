@@ -19,7 +19,7 @@ Task<HolderChanges> UnlistedHolders(Host& host, const Survey& survey);
 Task<bool> IsLost(Fleet fleet, pb::Blob document);
 
 // As TakeInventory. But if a document is lost, it first points the record to another that the
-// workers or the shelves have, and that describes the same records.
+// workers or the mirrors have, and that describes the same records.
 Task<Inventory> FindInventory(CoordinatorContext& coordinator, Holding holding);
 
 // The same, and lists the holders of each blob that only unlisted workers have. Copies nothing.

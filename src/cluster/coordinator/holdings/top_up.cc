@@ -15,7 +15,7 @@ namespace {
 
 struct Topper {
   [[nodiscard]] size_t Apart(const std::vector<WorkerId>& holders) const {
-    return CopiesApart(LocationsOf(roster, holders), racks);
+    return CopiesApart(LocationsOf(membership, holders), racks);
   }
 
   [[nodiscard]] bool Lacks(const pb::Blob& blob) const {
@@ -39,7 +39,7 @@ struct Topper {
     NoteChange(blob, found.good, changes);
   }
 
-  const Roster& roster;
+  const Membership& membership;
   const Survey& survey;
   uint32_t copies;
   RoomByRack racks;
@@ -57,12 +57,12 @@ Task<> TopUp(CoordinatorContext& coordinator, Holding holding, uint32_t copies,
   const Inventory inventory = co_await TakeInventory(coordinator, holding);
   WorkerTest has_shown = [](const Member& /*member*/) { return false; };
   if (inventory.pointers.size() == 1)
-    has_shown = HasShown(coordinator.fleet.roster, inventory.pointers.front().document);
+    has_shown = HasShown(coordinator.fleet.membership, inventory.pointers.front().document);
   const Survey survey = co_await Survey::Recall(coordinator.fleet, inventory.AllBlobs(), has_shown);
-  Topper topper{.roster = coordinator.fleet.roster,
+  Topper topper{.membership = coordinator.fleet.membership,
                 .survey = survey,
                 .copies = copies,
-                .racks = RoomInRacks(coordinator.fleet.roster),
+                .racks = RoomInRacks(coordinator.fleet.membership),
                 .copier = Copier(coordinator.fleet),
                 .batch = {coordinator.host, std::move(is_outdated)}};
   const auto lacks = [&](const BlobGroup& group, const Copies& /*found*/) {

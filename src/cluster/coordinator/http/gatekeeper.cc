@@ -10,8 +10,8 @@ namespace eshuf {
 namespace {
 
 constexpr size_t kKnownTokensMax = 10'000;
-constexpr Duration kBurst = 2s;
-constexpr Duration kSignedBurst = 1500ms;
+constexpr FixedDuration kBurst = 2s;
+constexpr FixedDuration kSignedBurst = 1500ms;
 
 }  // namespace
 
@@ -28,11 +28,7 @@ Gatekeeper::Gatekeeper(Host& host, const ClusterClock& clock, Teams& teams, std:
       admin_token_(AdminToken(secret_)) {}
 
 Task<std::optional<Principal>> Gatekeeper::Identify(std::string token) {
-  if (SecretsEqual(token, admin_token_)) {
-    Principal admin{.admin = true};
-    admin.team.set_name(std::string(kAdminTeam));
-    co_return admin;
-  }
+  if (SecretsEqual(token, admin_token_)) co_return Principal{.team = AdminTeam(), .admin = true};
   if (!Issued(token)) co_return std::nullopt;
   co_return co_await HolderOf(HashOfToken(token));
 }

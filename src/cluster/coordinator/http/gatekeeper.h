@@ -18,7 +18,7 @@ namespace eshuf {
 
 // For how long a coordinator trusts what it has read of a token and its team. Whoever changes
 // either waits this long before answering, so that the change holds everywhere by then.
-inline constexpr Duration kTrustFor = 300ms;
+inline constexpr Duration kTrustFor = 3 * kFastPoll;
 
 // For each team at each coordinator. A burst may use two seconds' worth at once.
 inline constexpr uint32_t kRequestsPerSecondDefault = 5000;
@@ -30,7 +30,7 @@ class Gatekeeper {
   // No value if the token is not valid.
   Task<std::optional<Principal>> Identify(std::string token);
 
-  // The same for a team's token, by its hash.
+  // Finds the holder of a team's token, by the token's hash.
   Task<std::optional<Principal>> HolderOf(std::string hash);
 
   // Whether this cluster once gave the token to a team.

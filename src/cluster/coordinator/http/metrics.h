@@ -11,7 +11,7 @@
 namespace eshuf {
 
 struct Metric {
-  std::string_view name;   // One that ends in "_total" is a counter, and any other a gauge.
+  std::string_view name;   // A name that ends in "_total" is a counter, and any other a gauge.
   std::string_view label;  // Besides the team; may be empty.
   std::string_view help;
 

@@ -5,7 +5,6 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kStorePeriod = 5s;
 constexpr size_t kTalliesMax = 50;
 
 }  // namespace
@@ -29,7 +28,7 @@ void Refusals::Add(Actor by, std::string route, std::string cause) {
 
 Task<> Refusals::Run() {
   while (true) {
-    co_await host_->Sleep(kStorePeriod);
+    co_await host_->Sleep(kUpkeepPeriod);
     if (waiting_.empty()) continue;
     MetaTransaction all;
     for (auto& [key, tally] : std::exchange(waiting_, {})) {
@@ -37,7 +36,7 @@ Task<> Refusals::Run() {
         tally.first.detail += fmt::format(" (and {} more requests)", tally.count - 1);
       all = events_->Note(tally.first, std::move(all));
     }
-    while (!(co_await Try(meta_->Commit(all))).ok()) co_await host_->Sleep(kStorePeriod);
+    while (!(co_await Try(meta_->Commit(all))).ok()) co_await host_->Sleep(kUpkeepPeriod);
   }
 }
 

@@ -16,7 +16,7 @@ class Refusals {
   Refusals(Host& host, MetaStore& meta, Events& events)
       : host_(&host), meta_(&meta), events_(&events) {}
 
-  // Those of one token and sender become one event, with the first's route and cause.
+  // The refusals of one token and sender become one event, with the first's route and cause.
   void Add(Actor by, std::string route, std::string cause);
 
   // Until cancelled.

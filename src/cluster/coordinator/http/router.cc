@@ -9,6 +9,7 @@
 
 #include "cluster/coordinator/catalog/tokens.h"
 #include "runtime/base/bytes.h"
+#include "runtime/base/error_codes.h"
 #include "runtime/io/address.h"
 #include "runtime/io/rank.h"
 #include "runtime/net/handshake.h"
@@ -20,7 +21,7 @@ constexpr int kJsonDepthMax = 16;
 
 // In every queue, a request stands as if it had come this much later for each of its team's that is
 // open. So one team's burst does not delay another team's request.
-constexpr Duration kDelayForEachOpenRequest = 20ms;
+constexpr FixedDuration kDelayForEachOpenRequest = 20ms;
 
 constexpr const char* kUnknownToken =
     "the token is missing, expired, wrong or revoked, or its team is closed after a restore";
@@ -54,8 +55,8 @@ std::string BearerToken(const HttpRequest& request) {
   return boost::trim_copy(std::string(header.substr(kScheme.size())));
 }
 
-HttpResponse Refusal(int status, std::string_view why, std::string header, std::string value) {
-  HttpResponse response = JsonResponse({{"error", why}});
+HttpResponse Refusal(int status, const Error& why, std::string header, std::string value) {
+  HttpResponse response = ErrorResponse(why);
   response.status = status;
   response.headers[std::move(header)] = std::move(value);
   return response;
@@ -72,13 +73,18 @@ bool NeedsRecord(std::string_view method, const std::vector<std::string>& patter
   return pattern.size() > 3 || (method == "POST" && pattern.back() == "jobs");
 }
 
+// Monitors see these as an administrator does. None shows a record, a token or an event.
+bool IsForMonitors(std::string_view method, const std::vector<std::string>& pattern) {
+  constexpr std::array kPaths{"/v1",          "/metrics",    "/v1/health", "/v1/healing",
+                              "/v1/capacity", "/v1/workers", "/v1/teams",  "/v1/datasets",
+                              "/v1/jobs",     "/v1/jobs/{}"};
+  return method == "GET" && std::ranges::count(kPaths, boost::join(pattern, "/")) > 0;
+}
+
 HttpResponse TooFast(const pb::TeamRecord& team) {
   const std::string rate = std::to_string(RequestsPerSecondMax(team));
-  HttpResponse response =
-      Refusal(429, fmt::format("team {} is past its {} requests a second", team.name(), rate),
-              "ratelimit-limit", rate);
-  response.headers["retry-after"] = "1";
-  return response;
+  const Error why(codes::kRateLimit, "team {} is past its {} requests a second", team.name(), rate);
+  return Refusal(429, why, "ratelimit-limit", rate);
 }
 
 }  // namespace
@@ -156,7 +162,7 @@ Task<HttpResponse> Router::Find(const HttpRequest& request, Place& place) {
     allowed.push_back(route.method);
   }
   if (allowed.empty()) throw Error(ErrorKind::kNotFound, "no such path: {}", request.path);
-  co_return Refusal(405, "this path does not take that method", "allow",
+  co_return Refusal(405, Error(ErrorKind::kInvalid, "this path does not take that method"), "allow",
                     boost::join(allowed, ", "));
 }
 
@@ -183,15 +189,22 @@ Task<HttpResponse> Router::Follow(const Route& route, ApiCall& call, Place& plac
   } else {
     std::optional<Principal> caller = co_await gatekeeper_->Identify(BearerToken(call.request));
     if (!caller) {
-      co_return Refusal(401, kUnknownToken, "www-authenticate", "Bearer");
+      co_return Refusal(401, Error(codes::kBadToken, "{}", kUnknownToken), "www-authenticate",
+                        "Bearer");
     }
     call.caller = *caller;
     if (!Admit(*caller, route.access)) co_return TooFast(caller->team);
-    if (route.access == Access::kAdmin && !caller->admin) {
-      throw Error(ErrorKind::kDenied, "this needs an administrator's token");
+    if (caller->monitor) {
+      if (!IsForMonitors(route.method, route.pattern)) {
+        throw Error(ErrorKind::kDenied, "a monitor's token shows only health, metrics and lists");
+      }
+      call.caller.admin = true;
+    }
+    if (route.access == Access::kAdmin && !call.caller.admin) {
+      throw Error(codes::kNeedsAdmin, "this needs an administrator's token");
     }
     if (route.access == Access::kWrite && caller->read_only) {
-      throw Error(ErrorKind::kDenied, "this token is read-only");
+      throw Error(codes::kReadOnly, "this token is read-only");
     }
   }
   place = open_requests_.TryTake(call.caller.team.name());

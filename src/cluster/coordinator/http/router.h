@@ -49,7 +49,7 @@ class Router {
   // What a handler throws is answered with ErrorResponse, and a JSON exception as kInvalid.
   using Handler = std::function<Task<HttpResponse>(const ApiCall&)>;
 
-  // Its first route is GET /v1, which lists them all. Teams share `requests_max` open requests.
+  // The first route is GET /v1, which lists them all. Teams share `requests_max` open requests.
   Router(Host& host, Gatekeeper& gatekeeper, Metrics& counters, size_t requests_max);
 
   // `pattern` is a path such as "/v1/jobs/{}/manifest". A GET route answers HEAD too.

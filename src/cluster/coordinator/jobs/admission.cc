@@ -6,6 +6,7 @@
 #include <numeric>
 #include <set>
 #include <string_view>
+#include <tuple>
 #include <utility>
 
 #include "cluster/coordinator/driver/replicator.h"
@@ -46,6 +47,35 @@ constexpr size_t kCopiesTold = 8;  // More are judged as this many.
 
 bool IsRunning(const pb::JobRecord& job) { return job.state() == pb::JobRecord::RUNNING; }
 
+// Whether `other` is of the job's team, and is not passed by it.
+bool GoesBefore(const pb::JobRecord& other, const pb::JobRecord& job) {
+  return other.team() == job.team() && other.priority() >= job.priority();
+}
+
+// How far a job moves its team's turn on.
+uint64_t CostOf(const pb::JobRecord& job) {
+  return (BytesAsStored(job) + kJobCostBytes) / std::max(job.team_weight(), 1U);
+}
+
+// The queued jobs with the turns at which they are due, in that order.
+std::vector<Verdict> LineUp(JobQueue queue, ServedTurns served) {
+  std::vector<Verdict> line;
+  for (const pb::JobRecord* job : queue) {
+    if (!IsRunning(*job)) line.push_back({.job = job, .kind = Verdict::kBusy, .turn = job->turn()});
+  }
+  std::ranges::sort(line, {}, [](const Verdict& one) {
+    return std::tuple(-one.job->priority(), one.turn, one.job->id());
+  });
+  for (Verdict& one : line) {
+    const auto last = served.find(one.job->team());
+    if (last == served.end()) continue;
+    one.turn = last->second.turn = std::max(one.turn, last->second.turn + CostOf(*one.job));
+  }
+  std::ranges::sort(line, {},
+                    [](const Verdict& one) { return std::pair(one.turn, one.job->id()); });
+  return line;
+}
+
 // Copies cannot all go to the few machines that have the most room.
 std::vector<uint64_t> LargestOutputs(std::vector<uint64_t> room_by_machine) {
   std::ranges::sort(room_by_machine, std::greater());
@@ -75,23 +105,23 @@ uint64_t DocumentBytes(const pb::JobRecord& job) {
 
 // Too few machines, or disks that fail, are no matter of room. A document is small, and may use
 // what is kept for rebuilds: other disks make up for that.
-uint64_t LargestDocument(const Roster& roster, uint32_t copies) {
+uint64_t LargestDocument(const Membership& membership, uint32_t copies) {
   std::map<std::string_view, uint64_t> most_on;
-  for (const Member* member : roster.Usable()) {
+  for (const Member* member : membership.Usable()) {
     if (member->disk_fails()) continue;
     uint64_t& most = most_on[member->machine()];
-    const Disks::Disk& disk = roster.disks().Of(member->id());
+    const Disks::Disk& disk = membership.disks().Of(member->id());
     most = std::max(most, disk.free_bytes + disk.kept_bytes);
   }
   std::multiset<uint64_t, std::greater<>> rooms;
   for (const auto& [machine, most] : most_on) rooms.insert(most);
-  const size_t needed = std::min<size_t>(roster.CopiesWritable(copies), rooms.size());
+  const size_t needed = std::min<size_t>(membership.CopiesWritable(copies), rooms.size());
   return needed == 0 ? UINT64_MAX : *std::next(rooms.begin(), static_cast<ptrdiff_t>(needed) - 1);
 }
 
-bool HasHeardOfAll(const Roster& roster) {
-  return std::ranges::all_of(roster.ByName(), [&](const auto& named) {
-    return roster.Find(named.second->id()) != nullptr || named.second->drains();
+bool HasHeardOfAll(const Membership& membership) {
+  return std::ranges::all_of(membership.ByName(), [&](const auto& named) {
+    return membership.Find(named.second->id()) != nullptr || named.second->drains();
   });
 }
 
@@ -99,7 +129,8 @@ bool HasHeardOfAll(const Roster& roster) {
 class Room {
  public:
   Room(JobQueue queue, Capacity capacity) : capacity_(std::move(capacity)) {
-    for (const pb::JobRecord* job : queue) ++jobs_by_team_[job->team()];
+    for (const pb::JobRecord* job : queue) priorities_[job->team()].push_back(job->priority());
+    for (auto& [team, priorities] : priorities_) std::ranges::sort(priorities, std::greater());
   }
 
   void Admit(const pb::JobRecord& job) {
@@ -109,7 +140,7 @@ class Room {
 
   void CountAsWriting(const pb::JobRecord& job) { returning_bytes_ += BytesAsStored(job); }
 
-  Verdict::Kind Consider(const pb::JobRecord& job) {
+  Verdict::Kind Consider(const pb::JobRecord& job, bool is_ahead) {
     if (capacity_.workers == 0) return Verdict::kNoWorkers;
     // A job that needs someone to remove data holds up no others.
     if (job.disk_bytes() > capacity_.disk_free_bytes + returning_bytes_) return Verdict::kNoDisk;
@@ -120,7 +151,7 @@ class Room {
       if (copies == 0) return Verdict::kResting;
       if (!CopiesFit(job, copies, capacity_)) return Verdict::kNoDiskForCommit;
     }
-    if (held_ || !FitsWindow(job)) return Verdict::kBusy;
+    if (held_ || !FitsWindow(job, is_ahead)) return Verdict::kBusy;
     // One that fits when the running jobs have ended must not lose that space to later ones.
     held_ = job.disk_bytes() + reserved_bytes_ + capacity_.disk_promised_bytes >
             capacity_.disk_free_bytes;
@@ -132,8 +163,10 @@ class Room {
   // nothing of a far smaller one. So that much counts against it, and no size can keep another out.
   //
   // A team with nothing running may go beyond the window by half. Long queues would keep that
-  // filled too, so together they stay within the window.
-  bool FitsWindow(const pb::JobRecord& job) {
+  // filled too, so together they stay within the window. Neither rule counts the team's jobs of
+  // lower priority, unless the team `is_ahead` of its turn already.
+  bool FitsWindow(const pb::JobRecord& job, bool is_ahead) {
+    const int32_t counted_from = is_ahead ? INT32_MIN : job.priority();
     const uint64_t bytes = BytesAsStored(job) + kJobCostBytes;
     const uint64_t window =
         std::max(capacity_.work_bytes / (job.large() ? 1 : kSmallWindowsInLarge), kWindowBytesMin);
@@ -142,13 +175,18 @@ class Room {
     uint64_t of_long_queues = 0;
     bool has_none = true;
     for (const pb::JobRecord* other : running_) {
-      has_none &= other->team() != job.team();
+      has_none &= other->team() != job.team() || other->priority() < counted_from;
       const uint64_t other_bytes = BytesAsStored(*other) + kJobCostBytes;
       if (2 * other_bytes < bytes) continue;
+      // Among small jobs, those that take seconds must not fill all places of those that do not.
+      const uint64_t places = jobs_max * (!job.large() && other_bytes > 2 * bytes ? 2 : 1);
       const uint64_t counted =
-          std::clamp(std::min(other_bytes, bytes), DivideUp(window, jobs_max), DivideUp(window, 2));
+          std::clamp(std::min(other_bytes, bytes), DivideUp(window, places), DivideUp(window, 2));
       in_flight += counted;
-      if (HasLongQueue(*other) && HasLongQueue(job)) of_long_queues += counted;
+      if (HasLongQueue(other->team(), other->priority()) &&
+          HasLongQueue(job.team(), counted_from)) {
+        of_long_queues += counted;
+      }
     }
     const bool fits = in_flight < window + (has_none ? window / 2 : 0) && of_long_queues < window &&
                       2 * bytes < least_refused_bytes_ && !teams_refused_.contains(job.team());
@@ -161,12 +199,13 @@ class Room {
     return false;
   }
 
-  [[nodiscard]] bool HasLongQueue(const pb::JobRecord& job) const {
-    return jobs_by_team_.at(job.team()) > kFewJobs;
+  [[nodiscard]] bool HasLongQueue(std::string_view team, int32_t least_priority) const {
+    const std::vector<int32_t>& priorities = priorities_.at(team);
+    return std::ssize(priorities) > kFewJobs && priorities[kFewJobs] >= least_priority;
   }
 
   Capacity capacity_;
-  std::map<std::string_view, ptrdiff_t> jobs_by_team_;
+  std::map<std::string_view, std::vector<int32_t>> priorities_;  // By team, highest first.
   std::vector<const pb::JobRecord*> running_;
   std::set<std::string_view> teams_refused_;
   uint64_t least_refused_bytes_ = UINT64_MAX;
@@ -177,31 +216,31 @@ class Room {
 
 }  // namespace
 
-Capacity MeasureCapacity(const Roster& roster, uint32_t document_copies) {
-  Capacity capacity{.document_bytes_max = LargestDocument(roster, document_copies),
-                    .is_all_known = HasHeardOfAll(roster)};
+Capacity MeasureCapacity(const Membership& membership, uint32_t document_copies) {
+  Capacity capacity{.document_bytes_max = LargestDocument(membership, document_copies),
+                    .is_all_known = HasHeardOfAll(membership)};
   std::set<const Disks::Disk*> counted;
   std::map<std::string_view, std::set<const Disks::Disk*>> disks_by_machine;
   const auto room_on = [](const Disks::Disk* disk) {
     return disk->free_bytes - std::min(disk->free_bytes, disk->reserve_bytes);
   };
-  for (const Member* member : roster.Usable()) {
+  for (const Member* member : membership.Usable()) {
     ++capacity.workers;
     capacity.work_bytes += WorkerMemory{member->heartbeat.memory_bytes()}.WorkBytes();
-    const Disks::Disk* const disk = &roster.disks().Of(member->id());
+    const Disks::Disk* const disk = &membership.disks().Of(member->id());
     if (counted.insert(disk).second) capacity.disk_free_bytes += room_on(disk);
     disks_by_machine[member->machine()].insert(disk);
   }
   for (const Disks::Disk* disk : counted) {
     capacity.disk_free_bytes -= std::min(capacity.disk_free_bytes, disk->lacking_bytes);
   }
-  for (const auto& [id, member] : roster.members()) {
-    if (!member.replaced) counted.insert(&roster.disks().Of(id));
+  for (const auto& [id, member] : membership.members()) {
+    if (!member.replaced) counted.insert(&membership.disks().Of(id));
   }
   for (const Disks::Disk* disk : counted) {
     capacity.disk_total_bytes += disk->total_bytes - disk->reserve_bytes;
   }
-  if (roster.HasUnheard()) capacity.disk_total_bytes = UINT64_MAX;
+  if (membership.HasUnheard()) capacity.disk_total_bytes = UINT64_MAX;
   std::vector<uint64_t> room_by_machine;
   room_by_machine.reserve(disks_by_machine.size());
   for (const auto& [machine, disks] : disks_by_machine) {
@@ -221,10 +260,10 @@ uint64_t PeakDiskBytes(const pb::JobRecord& job, uint32_t copies) {
   return (copies + 1) * (BytesAsStored(job) + (job.records() * kRunBytesForEachRecord));
 }
 
-uint64_t DiskBytesToStart(const pb::JobRecord& job, const Roster& roster, uint32_t losses) {
-  const double room = RoomToRebuild(CountFailureDomains(roster), losses, job.copies());
+uint64_t DiskBytesToStart(const pb::JobRecord& job, const Membership& membership, uint32_t losses) {
+  const double room = RoomToRebuild(CountFailureDomains(membership), losses, job.copies());
   const double beyond_runs = std::max(0.0, room - 1) * static_cast<double>(PeakDiskBytes(job, 0));
-  return PeakDiskBytes(job, roster.CopiesPossible(job.copies())) +
+  return PeakDiskBytes(job, membership.CopiesPossible(job.copies())) +
          static_cast<uint64_t>(beyond_runs);
 }
 
@@ -243,35 +282,53 @@ uint64_t InputDiskBytes(std::span<const StoredDataset> inputs, uint32_t copies) 
 uint64_t NextTurn(JobQueue queue, const pb::JobRecord& job) {
   uint64_t after = 0;
   for (const pb::JobRecord* other : queue) {
-    if (IsRunning(*other) || other->team() == job.team()) after = std::max(after, other->turn());
+    if (IsRunning(*other) || GoesBefore(*other, job)) after = std::max(after, other->turn());
   }
-  return after + BytesAsStored(job) + kJobCostBytes;
+  return after + CostOf(job);
 }
 
-std::vector<Verdict> Judge(JobQueue queue, const Capacity& capacity) {
-  Room room(queue, capacity);
-  std::vector<const pb::JobRecord*> queued;
+void NoteServed(JobQueue queue, ServedTurns& served) {
+  ServedTurns next;
   for (const pb::JobRecord* job : queue) {
-    if (IsRunning(*job)) {
-      room.Admit(*job);
-      room.CountAsWriting(*job);
-    } else {
-      queued.push_back(job);
+    if (job->priority() != 0) next.try_emplace(job->team());
+    const auto known = served.find(job->team());
+    if (known != served.end() && known->second.jobs.contains(job->id())) {
+      next[job->team()].turn = known->second.turn;
     }
   }
-  std::ranges::sort(queued, {}, [](auto* job) { return std::pair(job->turn(), job->id()); });
-  std::vector<Verdict> verdicts;
-  size_t ahead = queue.size() - queued.size();
-  for (const pb::JobRecord* job : queued) {
-    verdicts.push_back({job, room.Consider(*job), ahead++});
-    if (verdicts.back().kind == Verdict::kStart) room.Admit(*job);
+  for (const pb::JobRecord* job : queue) {
+    const auto team = next.find(job->team());
+    if (team == next.end()) continue;
+    team->second.jobs.insert(job->id());
+    if (IsRunning(*job)) team->second.turn = std::max(team->second.turn, job->turn());
+  }
+  served = std::move(next);
+}
+
+std::vector<Verdict> Judge(JobQueue queue, const Capacity& capacity, ServedTurns served) {
+  Room room(queue, capacity);
+  for (const pb::JobRecord* job : queue) {
+    if (!IsRunning(*job)) continue;
+    room.Admit(*job);
+    room.CountAsWriting(*job);
+  }
+  NoteServed(queue, served);
+  std::vector<Verdict> verdicts = LineUp(queue, served);
+  uint64_t first_waiting = UINT64_MAX;
+  for (size_t ahead = queue.size() - verdicts.size(); Verdict & verdict : verdicts) {
+    const auto team = served.find(verdict.job->team());
+    verdict.kind =
+        room.Consider(*verdict.job, team != served.end() && team->second.turn > first_waiting);
+    if (verdict.kind == Verdict::kBusy) first_waiting = std::min(first_waiting, verdict.turn);
+    verdict.ahead = ahead++;
+    if (verdict.kind == Verdict::kStart) room.Admit(*verdict.job);
   }
   return verdicts;
 }
 
 Priority PriorityOf(const pb::JobRecord& job, JobQueue all) {
-  const auto of_team = [&job](const pb::JobRecord* other) { return other->team() == job.team(); };
-  const bool awaited = !job.large() && std::ranges::count_if(all, of_team) <= kFewJobs;
+  const auto counts = [&job](const pb::JobRecord* other) { return GoesBefore(*other, job); };
+  const bool awaited = !job.large() && std::ranges::count_if(all, counts) <= kFewJobs;
   return awaited ? Priority::kInteractive : Priority::kBatch;
 }
 

@@ -5,18 +5,22 @@
 // a job's turn is its size added to the later of the turn now being served and its team's last one
 // (self-clocked fair queueing). So teams get equal shares of bytes, a small job passes a large one
 // of another team, and since the turn being served keeps rising, every job's turn comes.
+//
+// A team's weight divides its jobs' sizes. A job passes its team's queued jobs of lower priority,
+// whose turns move back by its size, so that other teams lose nothing by it.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "cluster/coordinator/catalog/catalog.pb.h"
 #include "cluster/coordinator/catalog/datasets.h"
-#include "cluster/coordinator/membership/roster.h"
+#include "cluster/coordinator/membership/membership.h"
 #include "runtime/base/priority.h"
 
 namespace eshuf {
@@ -24,7 +28,7 @@ namespace eshuf {
 // Of the usable workers. A disk that several share counts once.
 struct Capacity {
   uint64_t workers = 0;
-  uint64_t work_bytes = 0;        // Their memory for tasks.
+  uint64_t work_bytes = 0;        // Those workers' memory for tasks.
   uint64_t disk_total_bytes = 0;  // Of the others too, which may come back.
   uint64_t disk_free_bytes = 0;   // Without the disks' reserve.
   uint64_t disk_promised_bytes =
@@ -43,7 +47,7 @@ struct Capacity {
   bool is_all_known = true;  // Every worker that is not drained has been heard of.
 };
 
-Capacity MeasureCapacity(const Roster& roster, uint32_t document_copies);
+Capacity MeasureCapacity(const Membership& membership, uint32_t document_copies);
 
 // What the records of a JobRecord or of DatasetContents take as they are stored and shuffled.
 uint64_t BytesAsStored(const auto& records) {
@@ -58,7 +62,7 @@ uint64_t PeakDiskBytes(const pb::JobRecord& job, uint32_t copies);
 
 // The free space that a job needs to start. That is its peak, or if it is more, its copies and the
 // room to rebuild its epoch after `losses` machines or racks are lost.
-uint64_t DiskBytesToStart(const pb::JobRecord& job, const Roster& roster, uint32_t losses);
+uint64_t DiskBytesToStart(const pb::JobRecord& job, const Membership& membership, uint32_t losses);
 
 // The disk space that a job's datasets take. It cannot be freed while the job needs them.
 uint64_t InputDiskBytes(std::span<const StoredDataset> inputs, uint32_t copies);
@@ -67,6 +71,17 @@ uint64_t InputDiskBytes(std::span<const StoredDataset> inputs, uint32_t copies);
 using JobQueue = std::span<const pb::JobRecord* const>;
 
 uint64_t NextTurn(JobQueue queue, const pb::JobRecord& job);
+
+// For a team that uses priorities. The jobs that were passed still have their early turns in their
+// records, so this says how far it has been served. It holds while the team has jobs in the line.
+struct ServedTurn {
+  uint64_t turn = 0;        // Of the last job that it has started.
+  std::set<uint64_t> jobs;  // The jobs that it had when last seen.
+};
+using ServedTurns = std::map<std::string, ServedTurn>;
+
+// Call it whenever the line has changed.
+void NoteServed(JobQueue queue, ServedTurns& served);
 
 inline uint32_t TimesOutOfRoom(const pb::JobRecord& job) {
   return job.gave_way() - job.input_waits();
@@ -86,14 +101,15 @@ struct Verdict {
 
   const pb::JobRecord* job;
   Kind kind;
-  size_t ahead;  // Jobs that run, or wait with an earlier turn.
+  size_t ahead;       // Jobs that run, or wait with an earlier turn.
+  uint64_t turn = 0;  // Later than its record says if it was passed. It starts with this one.
 };
 
-// One for each queued job, in order of turn.
-std::vector<Verdict> Judge(JobQueue queue, const Capacity& capacity);
+// Returns a verdict for each queued job, in order of turn.
+std::vector<Verdict> Judge(JobQueue queue, const Capacity& capacity, ServedTurns served = {});
 
 // A small job goes first in every queue, unless it is one of a long queue of its team's among
-// `all`.
+// `all`. Jobs of lower priority do not count.
 Priority PriorityOf(const pb::JobRecord& job, JobQueue all);
 
 // What the job waits for, for people.

@@ -18,10 +18,8 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kTouchPatience = 15s;
-
 // Only a job's driver asks a source, so the job tries again after this long.
-constexpr Duration kSourceAwayPause = 10s;
+constexpr Duration kSourceAwayPause = kFaultMemory / 3;
 
 // Of a blob that no worker shows.
 struct Absence {
@@ -33,14 +31,14 @@ Task<std::optional<Absence>> FindAbsence(Fleet fleet, std::vector<pb::Blob> blob
   BlobList list;
   for (const pb::Blob& blob : blobs) list.Append(BlobList(blob));
   const Survey survey = co_await Survey::Take(fleet.ForJob(), std::move(list));
-  const Absentees absentees(fleet.roster);
-  const auto is_mute = [&](WorkerId id) {
-    return fleet.roster.IsLive(id) && fleet.roster.Find(id)->reach == Reach::kMute;
+  const Absentees absentees(fleet.membership);
+  const auto lacks_report = [&](WorkerId id) {
+    return fleet.membership.IsLive(id) && fleet.membership.Find(id)->reach == Reach::kNoBlobReport;
   };
   for (const pb::Blob& blob : blobs) {
     const std::vector<WorkerId> holders(blob.holders().begin(), blob.holders().end());
     if (survey.Of(blob).readable() || !absentees.HasAny(holders)) continue;
-    co_return Absence{absentees.Names(holders), std::ranges::any_of(holders, is_mute)};
+    co_return Absence{absentees.Names(holders), std::ranges::any_of(holders, lacks_report)};
   }
   co_return std::nullopt;
 }
@@ -49,22 +47,22 @@ std::vector<pb::Blob> KeysOf(const PackedDataset& document) {
   return {document.rest().keys().begin(), document.rest().keys().end()};
 }
 
-bool IsAnyAbsent(const Roster& roster) {
+bool IsAnyAbsent(const Membership& membership) {
   std::vector<WorkerId> all;
-  for (const auto& [name, member] : roster.ByName()) all.push_back(member->id());
-  return Absentees(roster, Absentees::WantedFor::kTasks).HasAny(all);
+  for (const auto& [name, member] : membership.ByName()) all.push_back(member->id());
+  return Absentees(membership, Absentees::WantedFor::kTasks).HasAny(all);
 }
 
 // Another worker each time, since the mount may hang only on some machines. What it finds missing
 // or changed, an absent worker may still see.
 Task<bool> AreAway(Fleet fleet, pb::InputUnit extents) {
-  const std::vector<const Member*> workers = fleet.roster.Unstuck();
+  const std::vector<const Member*> workers = fleet.membership.Unstuck();
   if (workers.empty()) co_return true;
   const pb::Peer worker = workers[fleet.host.Random() % workers.size()]->peer();
   pb::TouchFiles request;
   *request.mutable_extents() = std::move(extents);
-  const auto touched = co_await Try(fleet.rpc.Ask(worker, request, kTouchPatience));
-  co_return touched.Is(ErrorKind::kUnavailable) || (!touched.ok() && IsAnyAbsent(fleet.roster));
+  const auto touched = co_await Try(fleet.rpc.Ask(worker, request, kTransferTimeout));
+  co_return touched.Is(ErrorKind::kUnavailable) || (!touched.ok() && IsAnyAbsent(fleet.membership));
 }
 
 }  // namespace

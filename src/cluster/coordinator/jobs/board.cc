@@ -25,7 +25,7 @@ Task<> Board::Refresh() {
   noted_during_look_.clear();
   const Instant began = host_->Now();
   Show(co_await meta_->List(keys::Of(keys::kBoard), 0));
-  roster_->NoteDrainsRead(began);
+  membership_->NoteDrainsRead(began);
   looks_ended_ = look;
   changed_.NotifyAll();
 }
@@ -54,8 +54,8 @@ void Board::Show(const MetaListing& listing) {
       admission = entry;
     }
   }
-  if (std::exchange(draining_, draining) != draining) roster_->SetDraining(draining);
-  roster_->SetMaintenance(std::move(maintenance));
+  if (std::exchange(draining_, draining) != draining) membership_->SetDraining(draining);
+  membership_->SetMaintenance(std::move(maintenance));
   std::erase_if(jobs, [&](const auto& job) { return closed.contains(job.second.team()); });
   closed_teams_ = std::move(closed);
   jobs_ = std::move(jobs);
@@ -68,7 +68,7 @@ void Board::Show(const MetaListing& listing) {
     unreserved_at_.pop_front();
   }
   for (const auto& [id, job] : noted_during_look_) Apply(id, job);
-  roster_->set_large_jobs_run(HasLargeJobRunning());
+  membership_->set_large_jobs_run(HasLargeJobRunning());
 }
 
 MetaTransaction Board::Admissions::Adding(uint64_t more_disk_bytes) const {

@@ -1,5 +1,5 @@
 // One coordinator's view of the jobs that have not ended, and of the coordinators that are present.
-// It may be out of date, so it only ever decides what to try.
+// The view may be out of date, so it only ever decides what to try.
 #pragma once
 
 #include <cstdint>
@@ -12,7 +12,7 @@
 
 #include "cluster/coordinator/catalog/jobs.h"
 #include "cluster/coordinator/jobs/timing.h"
-#include "cluster/coordinator/membership/roster.h"
+#include "cluster/coordinator/membership/membership.h"
 #include "cluster/coordinator/meta/meta_store.h"
 #include "cluster/protocol/ids.h"
 #include "runtime/base/signal.h"
@@ -25,9 +25,9 @@ class Board {
  public:
   using Coordinators = std::map<uint64_t, Stored<pb::CoordinatorRecord>>;
 
-  // Tells `roster` which workers are being drained.
-  Board(Host& host, MetaStore& meta, Roster& roster)
-      : host_(&host), meta_(&meta), roster_(&roster) {}
+  // Tells `membership` which workers are being drained.
+  Board(Host& host, MetaStore& meta, Membership& membership)
+      : host_(&host), meta_(&meta), membership_(&membership) {}
 
   // Keeps looking at the store, until cancelled.
   Task<> Run();
@@ -46,7 +46,7 @@ class Board {
   [[nodiscard]] const Coordinators& coordinators() const {
     return coordinators_;
   }  // By incarnation.
-  // Their jobs are left out, so that no coordinator runs them.
+  // Closed teams' jobs are left out, so that no coordinator runs them.
   [[nodiscard]] const std::set<std::string>& closed_teams() const { return closed_teams_; }
   [[nodiscard]] bool HasLargeJobRunning() const;
   [[nodiscard]] std::optional<pb::Peer> PeerOf(uint64_t coordinator) const;  // If it is present.
@@ -77,7 +77,7 @@ class Board {
 
   Host* host_;
   MetaStore* meta_;
-  Roster* roster_;
+  Membership* membership_;
   std::set<std::string> draining_;
   std::set<std::string> closed_teams_;
   std::map<JobId, pb::JobRecord> jobs_;

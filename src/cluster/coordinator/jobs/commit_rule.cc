@@ -11,6 +11,7 @@
 #include "cluster/coordinator/replicas/overdue.h"
 #include "cluster/coordinator/replicas/survey.h"
 #include "cluster/coordinator/source/withdrawn_roots.h"
+#include "cluster/protocol/timing.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/task_group.h"
 
@@ -53,15 +54,15 @@ Task<> WeighOne(CoordinatorContext& coordinator, const StoredDataset& dataset, S
   all.unsure |= dataset->contents().in_place();
   if (found.apart >= all.owed || !all.lacking.emplace(dataset->id()).second) co_return;
   all.bytes_missing += found.BytesMissing(all.owed);
-  const bool is_whole = fleet.roster.MachinesWritable() < all.owed &&
+  const bool is_whole = fleet.membership.MachinesWritable() < all.owed &&
                         (co_await RedundancyOf(fleet, document, listed)).with_silent >= all.owed;
   all.whole_with_silent &= is_whole;
 }
 
 Task<Standing> Weigh(CoordinatorContext& coordinator, std::vector<StoredDataset> datasets) {
-  Roster& roster = coordinator.fleet.roster;
-  co_await roster.Settled();
-  Standing standing{.owed = roster.CopiesOwed(coordinator.options.DocumentCopies())};
+  Membership& membership = coordinator.fleet.membership;
+  co_await membership.Settled();
+  Standing standing{.owed = membership.CopiesOwed(coordinator.options.DocumentCopies())};
   co_await ForEach(coordinator.host, datasets.size(), kDatasetsAtOnce,
                    [&](size_t index) { return WeighOne(coordinator, datasets[index], standing); });
   co_return standing;
@@ -73,7 +74,8 @@ Task<Standing> WeighAndTopUp(CoordinatorContext& coordinator, const pb::JobRecor
                              std::function<bool()> is_outdated) {
   Standing standing = co_await Weigh(coordinator, co_await DatasetsOf(coordinator, job));
   for (int setbacks = 0; setbacks < kSetbacksMax && !is_outdated();) {
-    if (standing.lacking.empty() || coordinator.fleet.roster.MachinesWritable() < standing.owed ||
+    if (standing.lacking.empty() ||
+        coordinator.fleet.membership.MachinesWritable() < standing.owed ||
         standing.bytes_missing >= (standing.owed - 1) * BytesAsStored(job)) {
       break;
     }
@@ -90,11 +92,21 @@ Task<Standing> WeighAndTopUp(CoordinatorContext& coordinator, const pb::JobRecor
   co_return standing;
 }
 
+Task<> TryToTopUp(CoordinatorContext& coordinator, const pb::JobRecord& job,
+                  std::function<bool()> is_outdated) {
+  (void)co_await Try(WeighAndTopUp(coordinator, job, std::move(is_outdated)));
+}
+
+Task<> UntilLossesPileUp(CoordinatorContext& coordinator) {
+  while (!LossesPileUp(coordinator.fleet.membership))
+    co_await coordinator.host.Sleep(kReviewInterval);
+}
+
 // Those whose copies would not count at a commit.
-std::set<WorkerId> SilentWorkers(const Roster& roster) {
+std::set<WorkerId> SilentWorkers(const Membership& membership) {
   std::set<WorkerId> silent;
-  if (roster.MachinesWritable() >= roster.Machines()) return silent;
-  for (const auto& [name, member] : roster.ByName()) {
+  if (membership.MachinesWritable() >= membership.Machines()) return silent;
+  for (const auto& [name, member] : membership.ByName()) {
     if (member->live ? member->disk_fails() : !member->for_jobs.stalls) silent.insert(member->id());
   }
   return silent;
@@ -107,8 +119,9 @@ uint32_t CopiesKept(const CoordinatorContext& coordinator, const pb::JobRecord& 
 
 CopyGoal GoalFor(const CoordinatorContext& coordinator, const pb::JobRecord& job,
                  const Standing& standing) {
-  const Roster& roster = coordinator.fleet.roster;
-  uint32_t copies = standing.unsure ? roster.CopiesOwed(CopiesKept(coordinator, job, standing)) : 1;
+  const Membership& membership = coordinator.fleet.membership;
+  uint32_t copies =
+      standing.unsure ? membership.CopiesOwed(CopiesKept(coordinator, job, standing)) : 1;
   if (!standing.lacking.empty()) {
     copies = std::max(copies, standing.whole_with_silent
                                   ? coordinator.fleet.ForJob().CopiesWritable(standing.owed)
@@ -140,11 +153,12 @@ Task<CopyGoal> CopiesBeforeCommit(CoordinatorContext& coordinator, pb::JobRecord
   }
   if (const uint32_t kept = CopiesKept(coordinator, job, standing.value()); kept > job.copies()) {
     job.set_copies(kept);
-    job.set_disk_bytes(DiskBytesToStart(job, coordinator.fleet.roster, coordinator.options.copies));
+    job.set_disk_bytes(
+        DiskBytesToStart(job, coordinator.fleet.membership, coordinator.options.copies));
   }
   CopyGoal goal = GoalFor(coordinator, job, standing.value());
   if (segments == 1 && job.bytes() <= kMiB) {
-    goal.wanted = std::max(goal.wanted, coordinator.fleet.roster.CopiesWritable(job.copies()));
+    goal.wanted = std::max(goal.wanted, coordinator.fleet.membership.CopiesWritable(job.copies()));
   }
   co_return goal;
 }
@@ -155,21 +169,22 @@ Task<uint32_t> CopiesNeededNow(CoordinatorContext& coordinator, const pb::JobRec
 }
 
 Task<> PrepareForCommit(CoordinatorContext& coordinator, const pb::JobRecord& job) {
-  const Roster& roster = coordinator.fleet.roster;
+  const Membership& membership = coordinator.fleet.membership;
   std::set<WorkerId> silent;
-  const auto others_are_silent = [&] { return SilentWorkers(roster) != silent; };
+  const auto others_are_silent = [&] { return SilentWorkers(membership) != silent; };
   // The first count has the workers look at every block, and is remembered.
   if (job.large() && !others_are_silent()) (void)co_await Try(CopiesNeededNow(coordinator, job));
   for (;; co_await coordinator.host.Sleep(kHeartbeatInterval)) {
     if (!others_are_silent()) continue;
     // Machines that fail together are missed a moment apart, and copies to the later ones hang.
     do {
-      silent = SilentWorkers(roster);
+      silent = SilentWorkers(membership);
       co_await coordinator.host.Sleep(2 * kHeartbeatInterval);
     } while (others_are_silent());
     // While losses pile up the healer makes these copies at once, and more would be in its way.
-    if (silent.empty() || LossesPileUp(roster)) continue;
-    (void)co_await Try(WeighAndTopUp(coordinator, job, others_are_silent));
+    if (silent.empty() || LossesPileUp(membership)) continue;
+    co_await Race(coordinator.host, TryToTopUp(coordinator, job, others_are_silent),
+                  UntilLossesPileUp(coordinator));
   }
 }
 

@@ -10,6 +10,7 @@
 #include "cluster/protocol/timing.h"
 #include "records/order/mixture.h"
 #include "runtime/base/bytes.h"
+#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -25,28 +26,35 @@ constexpr Metric kEnded{"eshuf_jobs_ended_total", "state", "Jobs that were ended
 constexpr Metric kEndedBytes{"eshuf_ended_bytes_total", "state", "Record bytes of those jobs."};
 
 // Between two looks for an awaited input, since each may ask all workers.
-constexpr Duration kWatchPause = 1s;
-constexpr Duration kWatchPauseForEach = 50ms;
+constexpr Duration kWatchPause = kSlowPoll;
+constexpr FixedDuration kWatchPauseForEach = 50ms;
 
 bool StandsAside(const Record& job) {
   return job.state() == Record::QUEUED && job.has_awaited() && !job.awaited().is_back();
+}
+
+Record AtItsTurn(const Verdict& verdict) {
+  Record job = *verdict.job;
+  job.set_turn(verdict.turn);
+  return job;
 }
 
 void DropRuns(Fleet fleet, JobId job, uint32_t cells_below) {
   pb::DropRuns request;
   request.set_job(job);
   request.set_cells_below(cells_below);
-  for (const auto& [worker, member] : fleet.roster.members()) {
-    if (member.live) fleet.rpc.Tell(member.peer(), request, kTaskCallPatience);
+  for (const auto& [worker, member] : fleet.membership.members()) {
+    if (member.live) fleet.rpc.Tell(member.peer(), request, kTaskCallTimeout);
   }
 }
 
-// No value if the job is no longer as it was seen.
+// No value if the job is no longer as it was seen. It takes the turn of `seen`.
 Task<> ReadJob(Jobs& jobs, const Record& seen, std::optional<StoredJob>& job) {
   job = co_await jobs.Get(seen.team(), JobId(seen.id()));
   if (job && (job->record.state() != seen.state() || job->record.attempts() != seen.attempts())) {
     job.reset();
   }
+  if (job) job->record.set_turn(seen.turn());
 }
 
 }  // namespace
@@ -57,9 +65,10 @@ Dispatcher::Dispatcher(CoordinatorContext& coordinator, Board& board, Presence& 
 }
 
 const Capacity& Dispatcher::capacity() {
-  const std::pair now(board_->looks(), coordinator_->fleet.roster.generation());
+  const std::pair now(board_->looks(), coordinator_->fleet.membership.generation());
   if (std::exchange(capacity_measured_at_, now) != now) {
-    capacity_ = MeasureCapacity(coordinator_->fleet.roster, coordinator_->options.DocumentCopies());
+    capacity_ =
+        MeasureCapacity(coordinator_->fleet.membership, coordinator_->options.DocumentCopies());
   }
   capacity_.copies_to_resume = resuming_.CopiesByJob();
   return capacity_;
@@ -77,7 +86,7 @@ std::vector<Verdict> Dispatcher::JudgeAmongAll(JobQueue queue) {
   Capacity left = capacity();
   left.disk_promised_bytes =
       board_->BytesLatelyUnreserved() + promised_to(AllJobs()) - promised_to(queue);
-  return Judge(queue, left);
+  return Judge(queue, left, queue.front()->large() ? served_large_ : served_small_);
 }
 
 bool Dispatcher::IsMine(JobId job) const {
@@ -141,11 +150,11 @@ Task<std::optional<StoredJob>> Dispatcher::Submit(JobRequest request, const pb::
                                                   MetaTransaction quota) {
   Arrival arrival{.job = std::move(request.job)};
   Record& job = arrival.job;
-  co_await coordinator_->fleet.roster.Settled();
+  co_await coordinator_->fleet.membership.Settled();
   job.set_large(IsLarge(capacity(), std::max(job.input_bytes(), BytesAsStored(job))));
   if (job.large()) co_await board_->Refresh();
   job.set_disk_bytes(
-      DiskBytesToStart(job, coordinator_->fleet.roster, coordinator_->options.copies));
+      DiskBytesToStart(job, coordinator_->fleet.membership, coordinator_->options.copies));
   // A refusal is final, so it must not rest on heartbeats from before the request.
   if (CanNeverFit(job, request.inputs)) co_await coordinator_->host.Sleep(kSpaceShownWithin);
   CheckRoom(job, request.inputs, team);
@@ -160,8 +169,8 @@ Task<std::optional<StoredJob>> Dispatcher::Submit(JobRequest request, const pb::
 }
 
 uint64_t Dispatcher::DiskBytesOf(const std::vector<StoredDataset>& inputs) const {
-  return InputDiskBytes(
-      inputs, coordinator_->fleet.roster.CopiesPossible(coordinator_->options.DocumentCopies()));
+  return InputDiskBytes(inputs, coordinator_->fleet.membership.CopiesPossible(
+                                    coordinator_->options.DocumentCopies()));
 }
 
 bool Dispatcher::CanNeverFit(const Record& job, const std::vector<StoredDataset>& inputs) {
@@ -172,7 +181,7 @@ bool Dispatcher::CanNeverFit(const Record& job, const std::vector<StoredDataset>
 void Dispatcher::CheckRoom(const Record& job, const std::vector<StoredDataset>& inputs,
                            const pb::TeamRecord& team) {
   if (CanNeverFit(job, inputs)) {
-    throw Error(ErrorKind::kInvalid,
+    throw Error(codes::kNeverFits,
                 "the job can never fit: it needs {} of disk besides the {} that its input takes, "
                 "and the workers have {} in all",
                 FormatSize(job.disk_bytes()), FormatSize(DiskBytesOf(inputs)),
@@ -182,8 +191,8 @@ void Dispatcher::CheckRoom(const Record& job, const std::vector<StoredDataset>& 
   const auto of_team = [&job](const Record* other) { return other->team() == job.team(); };
   if (team.jobs_max() == 0 &&
       std::cmp_greater_equal(std::ranges::count_if(AllJobs(), of_team), kJobSlots)) {
-    throw Error(ErrorKind::kExhausted, "team {} is at its quota of {} queued or running jobs",
-                job.team(), kJobSlots);
+    throw Error(codes::kQuota, "team {} is at its quota of {} queued or running jobs", job.team(),
+                kJobSlots);
   }
 }
 
@@ -194,15 +203,22 @@ void Dispatcher::Place(Record& job) {
   if (job.large() || !presence_->IsFit(presence_->self())) return;
   queue.push_back(&job);
   for (const Verdict& verdict : JudgeAmongAll(queue)) {
-    if (verdict.job == &job && verdict.kind == Verdict::kStart) MarkRunning(job);
+    if (verdict.job != &job || verdict.kind != Verdict::kStart) continue;
+    job.set_turn(verdict.turn);
+    MarkRunning(job);
   }
+}
+
+uint64_t Dispatcher::NewTurn(const Record& job) const {
+  return NextTurn(job.large() ? LargeQueue() : SmallQueue(HeirOf(job)), job);
 }
 
 void Dispatcher::MarkRunning(Record& job) const {
   if (job.attempts() == 0) {
     const uint64_t records = job.has_mix() ? MixedRecordsPlausibleMax(job.mix()) : job.records();
-    job.set_cells(ChooseCells(coordinator_->fleet.roster, records, BytesAsStored(job)));
+    job.set_cells(ChooseCells(coordinator_->fleet.membership, records, BytesAsStored(job)));
   }
+  if (job.state() == Record::QUEUED) job.set_started(coordinator_->host.UnixSeconds());
   job.set_state(Record::RUNNING);
   job.set_driver(presence_->self());
   job.set_attempts(job.attempts() + 1);
@@ -254,8 +270,11 @@ void Dispatcher::Dispatch() {
     return TimesOutOfRoom(*job) == 0 || (!job->large() && HeirOf(*job) != presence_->self());
   });
   resuming_.Follow(mine);
-  for (const Verdict& verdict : JudgeAmongAll(SmallQueue(presence_->self()))) {
-    if (verdict.kind == Verdict::kStart) Start(*verdict.job);
+  const std::vector<const Record*> small = SmallQueue(presence_->self());
+  NoteServed(small, served_small_);
+  NoteServed(LargeQueue(), served_large_);
+  for (const Verdict& verdict : JudgeAmongAll(small)) {
+    if (verdict.kind == Verdict::kStart) Start(AtItsTurn(verdict));
   }
   StartLarge();
   ClearAfterThoseThatGaveWay();
@@ -313,18 +332,18 @@ Task<> Dispatcher::Recall(Record seen, bool was_away) {
   if (!job || !StandsAside(job->record)) co_return;
   job->record.mutable_awaited()->set_is_back(true);
   if (was_away) job->record.mutable_awaited()->clear_io_errors();
-  job->record.set_turn(NextTurn(seen.large() ? LargeQueue() : SmallQueue(HeirOf(seen)), seen));
+  job->record.set_turn(NewTurn(seen));
   job = co_await coordinator_->catalog.jobs.Update(*std::move(job));
   if (job) board_->Note(job->record);
 }
 
-// Workers are told again whenever the job or the roster changes, since any of them may miss it.
+// Workers are told again whenever the job or the membership changes, since any of them may miss it.
 void Dispatcher::ClearAfterThoseThatGaveWay() {
   const Fleet fleet = coordinator_->fleet;
   const auto cleared = std::exchange(cleared_, {});
   for (const auto& [id, job] : board_->jobs()) {
     if (job.gave_way() == 0 || HeirOf(job) != presence_->self()) continue;
-    const std::tuple occasion(id, job.gave_way(), job.attempts(), fleet.roster.generation());
+    const std::tuple occasion(id, job.gave_way(), job.attempts(), fleet.membership.generation());
     cleared_.insert(occasion);
     if (cleared.contains(occasion)) continue;
     DropRuns(fleet, id, job.cells());
@@ -337,7 +356,7 @@ void Dispatcher::StartLarge() {
   if (!being_admitted_.empty()) return;
   for (const Verdict& verdict : JudgeAmongAll(LargeQueue())) {
     if (verdict.kind != Verdict::kStart || IsUnderWay(JobId(verdict.job->id()))) continue;
-    being_admitted_.push_back(*verdict.job);
+    being_admitted_.push_back(AtItsTurn(verdict));
   }
   if (being_admitted_.empty()) return;
   const std::pair offer(JobId(being_admitted_.front().id()), HeirOf(being_admitted_.front()));
@@ -411,6 +430,9 @@ Task<> Dispatcher::Drive(StoredJob job, std::vector<StoredDataset> inputs, Drive
            FormatSize(job->bytes()), job->attempts());
   JobStart start{.inputs = std::move(inputs),
                  .crowded = IsLarge(capacity(), BytesBesides(job.record))};
+  coordinator_->fleet.scheduler.SetTeamWeight(job->team(), job->team_weight());
+  Scheduler::JobPriority within_team{.job = id, .value = job->priority()};
+  coordinator_->fleet.scheduler.Add(within_team);
   const Priority priority = PriorityOf(job.record, AllJobs());
   const auto ended = co_await AtPriority(
       host, priority,
@@ -471,8 +493,8 @@ Task<pb::JobProgress> Dispatcher::Watch(const Record& job, Duration wait) {
   if (job.driver() == presence_->self()) co_return co_await WatchHere(watch);
   const std::optional<pb::Peer> peer = presence_->PeerOf(job.driver());
   if (!peer) co_return pb::JobProgress();
-  auto progress = co_await Try(
-      coordinator_->fleet.rpc.Ask<pb::JobProgress>(*peer, watch, wait + kColleagueProbePatience));
+  auto progress =
+      co_await Try(coordinator_->fleet.rpc.Ask<pb::JobProgress>(*peer, watch, wait + kPingTimeout));
   co_return progress.ok() ? progress.value() : pb::JobProgress();
 }
 

@@ -52,6 +52,9 @@ class Dispatcher {
   // For the metrics. Whoever stores a job's end calls it.
   void CountEnd(const pb::JobRecord& job);
 
+  // The turn of a queued job that joins its line again.
+  [[nodiscard]] uint64_t NewTurn(const pb::JobRecord& job) const;
+
   // What a queued job waits for.
   std::string WhyQueued(JobId job);
 
@@ -101,7 +104,7 @@ class Dispatcher {
   void WatchAwaitedInputs();
   Task<> RecallOnceBack(pb::AwaitedInput awaited);
   Task<> Recall(pb::JobRecord seen, bool was_away);
-  [[nodiscard]] bool IsUnderWay(JobId id) const;  // It is being stored, claimed or driven.
+  [[nodiscard]] bool IsUnderWay(JobId id) const;  // The job is being stored, claimed or driven.
   void Start(const pb::JobRecord& job);
   void MarkRunning(pb::JobRecord& job) const;
   Task<std::vector<StoredJob>> Claim(std::vector<pb::JobRecord> seen,
@@ -119,8 +122,10 @@ class Dispatcher {
   Presence* presence_;
   Instant last_unfit_ = coordinator_->host.Now();
   Capacity capacity_;
+  ServedTurns served_small_;  // In this coordinator's line.
+  ServedTurns served_large_;
   std::optional<std::pair<uint64_t, uint64_t>>
-      capacity_measured_at_;                              // Look and roster generation.
+      capacity_measured_at_;                              // Look and membership generation.
   std::optional<std::pair<JobId, uint64_t>> last_offer_;  // A large job, and to whom.
   std::map<JobId, std::string> reasons_;  // Worked out since the board last changed.
   UnlinkingList<Arrival> arrivals_;

@@ -29,15 +29,17 @@
 #include "records/order/shards.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
+#include "runtime/base/error_codes.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
 namespace {
 
 constexpr uint64_t kExpirySecondsMax = uint64_t{100} * 365 * 24 * 3600;
+constexpr int32_t kPriorityMax = 1000;
 constexpr uint64_t kKeepLastMax = 1000;
 constexpr size_t kReadsAtOnce = 8;
-constexpr size_t kNamesReadSinglyMax = 100;  // More could outlast the client's patience.
+constexpr size_t kNamesReadSinglyMax = 100;  // More could outlast the client's timeout.
 constexpr size_t kPatternBytesMax = 500;
 
 std::string SeedOf(const nlohmann::json& body) {
@@ -55,6 +57,7 @@ pb::JobRecord ReadOptions(const nlohmann::json& body) {
   job.set_expire_after_seconds(
       NumberField(body, "expire_after_seconds", 1, kExpirySecondsMax).value_or(0));
   job.set_keep_last(NumberField(body, "keep_last", 1, kKeepLastMax).value_or(0));
+  job.set_priority(SignedField(body, "priority", -kPriorityMax, kPriorityMax).value_or(0));
   job.set_run(RunField(body).value_or(""));
   job.set_no_spare(FlagField(body, "spare") == false);
   job.set_for_export(FlagField(body, "for_export") == true);
@@ -69,7 +72,7 @@ pb::Format CommonFormat(const std::vector<StoredDataset>& inputs) {
     try {
       format = JoinFormats(format, input->contents().format());
     } catch (const Error& error) {
-      throw Error(error.kind(), "datasets {} and {} cannot be shuffled as one: {}", first->name(),
+      throw Error(error.code(), "datasets {} and {} cannot be shuffled as one: {}", first->name(),
                   input->name(), error.what());
     }
   }
@@ -147,7 +150,7 @@ Draft ReadBody(const Principal& caller, const nlohmann::json& body) {
                "max_repeat", "holdout", "holdout_by",    "only_holdout",   "consumed",
                "dry_run",    "exclude", "exclude_parts", "exclude_hashes", "after",
                "recipe",     "matches", "run",           "new_sources",    "several_sets",
-               "for_export"});
+               "for_export", "priority"});
   const MixRequest mix = ReadMixFields(body);
   if (mix.recipe) return ReadFields(caller, WithFieldsOf(*mix.recipe, body), mix);
   return ReadFields(caller, body, mix);
@@ -173,11 +176,11 @@ void AddMatches(const MixSource& pattern, std::span<const StoredDataset> visible
     draft.inputs.push_back(dataset);
   }
   if (!missing.empty()) {
-    throw Error(ErrorKind::kNotFound, "there is no dataset {:.200}, for which {:.200} stood",
+    throw Error(codes::kNoDataset, "there is no dataset {:.200}, for which {:.200} stood",
                 *missing.begin(), pattern.name);
   }
   if (draft.sources.size() == before) {
-    throw Error(ErrorKind::kNotFound,
+    throw Error(codes::kNoDataset,
                 "no dataset matches {:.200}, other than any that the job has already",
                 pattern.name);
   }
@@ -285,7 +288,9 @@ Task<> AddAfter(CoordinatorContext& coordinator, const Principal& caller, nlohma
   if (!body["after"].is_string())
     throw Error(ErrorKind::kInvalid, "after must be JOB or JOB:POSITION");
   const bool others_are_new = FlagField(body, "new_sources") == true;
-  for (const char* field : {"dry_run", "run", "new_sources", "several_sets"}) body.erase(field);
+  for (const char* field : {"dry_run", "run", "new_sources", "several_sets", "priority"}) {
+    body.erase(field);
+  }
   if (body.contains("exclude_hashes")) {  // It is one request, whether or not the lists were sent.
     body.erase("exclude_parts");
     body["exclude"] = Hex(Sha256(PackSets(*draft.mix.exclude)));

@@ -28,7 +28,7 @@ struct JobRequest {
 Task<JobRequest> ReadJobRequest(CoordinatorContext& coordinator, SharedFileCheck& shared_files,
                                 const Principal& caller, const nlohmann::json& body);
 
-// Its first step: the datasets that the body's names and patterns stand for.
+// The first step of reading a request: the datasets that the body's names and patterns stand for.
 Task<std::vector<StoredDataset>> FindJobInputs(Host& host, Datasets& datasets,
                                                const Principal& caller, const nlohmann::json& body);
 

@@ -1,11 +1,8 @@
 #include "cluster/coordinator/jobs/job_run.h"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
 #include <functional>
 #include <memory>
-#include <ranges>
 #include <utility>
 
 #include "cluster/coordinator/catalog/job_rights.h"
@@ -18,8 +15,11 @@
 #include "cluster/coordinator/jobs/job_figures.h"
 #include "cluster/coordinator/jobs/key_check.h"
 #include "cluster/coordinator/membership/absence_timing.h"
+#include "cluster/coordinator/membership/hanging_disks.h"
+#include "cluster/coordinator/replicas/overdue.h"
 #include "cluster/coordinator/replicas/room_for_copies.h"
 #include "cluster/coordinator/replicas/survey.h"
+#include "cluster/coordinator/source/open_cache.h"
 #include "cluster/coordinator/source/reread.h"
 #include "cluster/coordinator/source/stretches.h"
 #include "cluster/coordinator/source/withdrawn_roots.h"
@@ -29,6 +29,7 @@
 #include "records/format/manifest.h"
 #include "records/order/mixture.h"
 #include "runtime/base/counted.h"
+#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -50,7 +51,7 @@ Task<> LoadInput(CoordinatorContext& coordinator, const Record::Input& input,
   auto document = co_await Try(FindDocument(coordinator, dataset));
   if (!document.ok()) {
     throw Error(
-        document.error().kind(), "the index of dataset {}: {}{}", input.name(),
+        document.error().code(), "the index of dataset {}: {}{}", input.name(),
         document.error().what(),
         dataset->contents().has_source() && !document.Is(ErrorKind::kInvalid) ? kNeedsIndex : "");
   }
@@ -64,9 +65,9 @@ Task<std::shared_ptr<const PackedDataset>> LatestDocument(CoordinatorContext& co
   co_return co_await FindDocument(coordinator, std::move(dataset));
 }
 
-Task<ShuffleSpec> CheckedSpecOf(CoordinatorContext& coordinator, const Record& job,
-                                JobStart start) {
-  co_await RequireRights(coordinator.catalog.meta, job);
+Task<ShuffleSpec> CheckedSpecOf(CoordinatorContext& coordinator, const Record& job, JobStart start,
+                                bool has_rights) {
+  if (!has_rights) co_await RequireRights(coordinator.catalog.meta, job);
   ShuffleSpec spec = co_await SpecOf(coordinator, job, std::move(start));
   co_await RequireDistinctKeys(coordinator.fleet, spec.datasets);
   co_return spec;
@@ -89,9 +90,9 @@ Task<pb::Blob> SaveEpoch(CoordinatorContext& coordinator, JobId job, const Packe
   Result<pb::Blob> saved =
       co_await Try(SaveDocument(coordinator.fleet.ForJob(), job, epoch.bytes(), copies, at_least));
   if (saved.ok()) co_return saved.value();
-  const bool for_room =
-      LacksRoomForCopies(coordinator.fleet.roster, copies, epoch.bytes().size(), DiskUse::kWork);
-  throw Error(for_room ? ErrorKind::kExhausted : saved.error().kind(), "{}", saved.error().what());
+  const bool for_room = LacksRoomForCopies(coordinator.fleet.membership, copies,
+                                           epoch.bytes().size(), DiskUse::kWork);
+  throw Error(for_room ? codes::kNoRoom : saved.error().code(), "{}", saved.error().what());
 }
 
 // Back in line with its old turn. With one cell more, nothing that it has made is of use any
@@ -131,19 +132,6 @@ void ReplaceEstimates(const PackedEpoch& epoch, uint64_t coded_bytes, Record& jo
   }
 }
 
-// Empty if none does. A job that still moves does without a few, and only creeps among many.
-std::string DisksThatHang(const Roster& roster, bool job_moves) {
-  constexpr size_t kNamedMax = 5;
-  std::vector<std::string_view> names;
-  for (const auto& [name, worker] : roster.ByName()) {
-    if (worker->live && worker->heartbeat.disk_stalls()) names.emplace_back(worker->name());
-  }
-  if (names.empty() || (job_moves && 4 * names.size() < roster.MachinesHeard())) return "";
-  return fmt::format(
-      "disks that hang: {}{}", fmt::join(names | std::views::take(kNamedMax), ", "),
-      names.size() > kNamedMax ? fmt::format(" and {} more", names.size() - kNamedMax) : "");
-}
-
 class JobDriver {
  public:
   JobDriver(CoordinatorContext& coordinator, const Presence& presence, StoredJob job,
@@ -178,26 +166,27 @@ class JobDriver {
   }
 
  private:
+  using Conditions = std::vector<MetaTransaction::Condition>;
   using Change = std::function<void(Record&)>;
 
   struct Judgement {
     uint32_t copies = 1;      // More if its datasets cannot stand in for the epoch.
-    uint64_t generation = 0;  // Of the roster.
+    uint64_t generation = 0;  // Of the membership.
   };
 
   template <typename T>
-  Task<T> Persist(std::function<Task<T>()> attempt, Duration for_workers = kJobDocumentPatience) {
+  Task<T> Persist(std::function<Task<T>()> attempt, Duration for_workers = kJobDocumentTimeout) {
     for (Instant began = host_->Now();;) {
       Result<T> outcome = co_await Try(attempt());
-      Duration patience = outcome.Is(ErrorKind::kUnavailable) ? for_workers : 0s;
-      if (outcome.Is(ErrorKind::kExhausted)) patience = kRoomPatience;
-      if (outcome.Is(ErrorKind::kNotFound)) patience = kJobSearchPatience;
+      Duration timeout = outcome.Is(ErrorKind::kUnavailable) ? for_workers : 0s;
+      if (outcome.Is(ErrorKind::kExhausted)) timeout = kRoomTimeout;
+      if (outcome.Is(ErrorKind::kNotFound)) timeout = kJobSearchTimeout;
       const Duration waited = host_->Now() - std::max(began, lacked_machines_at_);
-      if (outcome.Is(ErrorKind::kUnavailable) && waited >= index_patience_) {
+      if (outcome.Is(ErrorKind::kUnavailable) && waited >= index_timeout_) {
         auto awaited = co_await Try(FindAwaitedIndex(*coordinator_, job_));
         if (awaited.ok()) progress_->awaited = awaited.value();
       }
-      if (waited >= patience || progress_->awaited) {
+      if (waited >= timeout || progress_->awaited) {
         progress_->waiting_for.clear();
         co_return static_cast<T>(std::move(outcome.value()));
       }
@@ -214,9 +203,14 @@ class JobDriver {
       const double fraction = progress_->fraction;
       co_await host_->Sleep(kDeadAfter);
       const bool moves = progress_->fraction != fraction;
-      progress_->likely_cause = DisksThatHang(coordinator_->fleet.roster, moves);
-      if (progress_->likely_cause.empty() && !moves && counts_copies_ > 0) {
+      const Membership& membership = coordinator_->fleet.membership;
+      progress_->likely_cause = DisksThatHang(membership, moves);
+      if (moves || !progress_->likely_cause.empty()) continue;
+      if (counts_copies_ > 0) {
         progress_->likely_cause = "the copies of its datasets to be counted and made up";
+      } else if (host_->priority() != Priority::kInteractive &&
+                 LossesNeedAllLinks(membership, {})) {
+        progress_->likely_cause = "the healer's copies, since machines keep vanishing";
       }
     }
   }
@@ -230,24 +224,27 @@ class JobDriver {
 
   Task<> ShuffleAndCommit(JobStart start) {
     CoordinatorContext& coordinator = *coordinator_;
-    co_await RequireOpenInputs();
-    const uint64_t generation = coordinator.fleet.roster.generation();
-    co_await coordinator.fleet.roster.DrainsKnown();
+    usual_rights_ = co_await ReadUsualRights(*host_, coordinator.catalog.meta, job_);
+    bool has_rights = usual_rights_.has_value();
+    if (!has_rights) co_await RequireOpenInputs();
+    const uint64_t generation = coordinator.fleet.membership.generation();
+    co_await coordinator.fleet.membership.DrainsKnown();
     std::vector<StoredDataset> inputs = start.inputs;
     // A second try reads the datasets again, since their documents or their keys may have moved.
     const auto load = [&] {
       return CheckedSpecOf(coordinator, job_,
-                           {.inputs = std::exchange(start.inputs, {}), .crowded = start.crowded});
+                           {.inputs = std::exchange(start.inputs, {}), .crowded = start.crowded},
+                           std::exchange(has_rights, false));
     };
     ShuffleSpec spec = co_await Persist<ShuffleSpec>(load);
     if (!co_await AdoptCoding(RecodingOf(spec.datasets))) co_return;
-    index_patience_ = kJobDocumentPatience;
+    index_timeout_ = kJobDocumentTimeout;
     TaskGroup preparing(*host_);
     preparing.Spawn(PrepareForCommit(coordinator, job_));
     spec.copy_goal = [&](size_t segments) {
-      exchanged_in_ = coordinator.fleet.roster.generation();
+      exchanged_in_ = coordinator.fleet.membership.generation();
       const auto judge = [&, segments] {
-        if (coordinator.fleet.roster.generation() != generation) inputs.clear();
+        if (coordinator.fleet.membership.generation() != generation) inputs.clear();
         return JudgeCopies(inputs, segments);
       };
       return Persist<CopyGoal>(judge);
@@ -272,16 +269,16 @@ class JobDriver {
 
   // Waits, however long, while too few machines take data.
   Task<CopyGoal> JudgeCopies(std::vector<StoredDataset> inputs, size_t segments) {
-    const Roster& roster = coordinator_->fleet.roster;
+    const Membership& membership = coordinator_->fleet.membership;
     const Counted counting(counts_copies_);
     for (;; inputs.clear()) {
-      const uint64_t generation = roster.generation();
+      const uint64_t generation = membership.generation();
       const CopyGoal goal = co_await CopiesBeforeCommit(*coordinator_, job_, inputs, segments);
       judged_ = {.copies = goal.needed, .generation = generation};
-      const Headcount count = roster.HeadcountForJobs();
+      const Headcount count = membership.HeadcountForJobs();
       const uint32_t machines =
           std::max(goal.needed, count.CopiesWritable(coordinator_->options.DocumentCopies()));
-      progress_->waiting_for = count.writable < machines ? roster.WaitFor(machines) : "";
+      progress_->waiting_for = count.writable < machines ? membership.WaitFor(machines) : "";
       if (progress_->waiting_for.empty()) co_return goal;
       co_await host_->Sleep(kTaskPauseMax);
       lacked_machines_at_ = host_->Now();
@@ -292,10 +289,11 @@ class JobDriver {
   // and the next driver adds to them.
   Task<pb::Blob> Save(std::shared_ptr<const PackedEpoch> epoch, Judgement met) {
     const Fleet fleet = coordinator_->fleet.ForJob();
-    if (fleet.roster.generation() != judged_.generation) co_await JudgeCopies({}, epoch->size());
+    if (fleet.membership.generation() != judged_.generation)
+      co_await JudgeCopies({}, epoch->size());
     const pb::Blob document =
         co_await SaveEpoch(*coordinator_, JobId(job_.id()), *epoch, judged_.copies);
-    if (fleet.roster.generation() == met.generation) co_return document;
+    if (fleet.membership.generation() == met.generation) co_return document;
     co_await JudgeCopies({}, epoch->size());
     BlobList blobs(epoch);
     blobs.Append(BlobList(document));
@@ -324,7 +322,7 @@ class JobDriver {
     coordinator_->documents.Remember(document, epoch);
     const bool has_source = std::ranges::any_of(
         spec.datasets, [](const auto& dataset) { return HasSource(dataset->rest()); });
-    if (has_source) co_await coordinator_->documents.shelves().Keep(document, /*vital=*/false);
+    if (has_source) co_await coordinator_->documents.mirrors().Keep(document, /*vital=*/false);
     const auto check_roots = [&] { return RequireRootsOfAll(*coordinator_, job_, spec); };
     co_await Persist<void>(check_roots, Duration::max());
     const auto point = [&](Record& job) {
@@ -369,16 +367,23 @@ class JobDriver {
     co_return std::move(freed.claim);
   }
 
+  // Only the first try at a commit spares the reads.
+  Task<Conditions> RightsToCommit() {
+    if (auto usual = std::exchange(usual_rights_, std::nullopt)) co_return *std::move(usual);
+    MetaStore& meta = coordinator_->catalog.meta;
+    Conditions conditions = co_await RequireOpenTeams(meta, job_);
+    std::ranges::move(co_await RequireRights(meta, job_), std::back_inserter(conditions));
+    co_return conditions;
+  }
+
   // A commit throws kDenied if a right that the job needs has been withdrawn.
   Task<std::optional<StoredJob>> Update(StoredJob changed) {
     Catalog& catalog = coordinator_->catalog;
     MetaTransaction guard;
     if (changed->state() == Record::COMMITTED) {
-      const auto open = co_await RequireOpenTeams(catalog.meta, job_);
-      const auto rights = co_await RequireRights(catalog.meta, job_);
+      const Conditions rights = co_await RightsToCommit();
       guard = co_await ChargeExcess(changed->bytes());
       guard.conditions.insert(guard.conditions.end(), rights.begin(), rights.end());
-      guard.conditions.insert(guard.conditions.end(), open.begin(), open.end());
     }
     co_return co_await catalog.jobs.Update(std::move(changed), std::move(guard));
   }
@@ -418,11 +423,12 @@ class JobDriver {
   Record job_;                       // As it was claimed, but see CopiesBeforeCommit.
   std::optional<StoredJob> stored_;  // As it was last seen. No value once it has been removed.
   Instant began_;
-  Duration index_patience_ = 2 * kDeadAfter;  // It grows once there is work to lose.
+  Duration index_timeout_ = 2 * kDeadAfter;  // It grows once there is work to lose.
+  std::optional<Conditions> usual_rights_;   // As they were read at the start.
   Judgement judged_;
   uint64_t counts_copies_ = 0;  // 1 during JudgeCopies.
-  uint64_t exchanged_in_ = 0;   // The roster's generation when the last segment had been made.
-  Instant lacked_machines_at_ = began_;  // That wait uses up no patience.
+  uint64_t exchanged_in_ = 0;   // The membership's generation when the last segment had been made.
+  Instant lacked_machines_at_ = began_;  // That wait counts against no timeout.
 };
 
 }  // namespace
@@ -441,6 +447,7 @@ Task<ShuffleSpec> SpecOf(CoordinatorContext& coordinator, Record job, JobStart s
                    // An attempt that gave way has left nothing of use.
                    .resumed = job.attempts() > 1 + job.gave_way(),
                    .crowded = start.crowded};
+  spec.age = 1s * std::max<int64_t>(coordinator.host.UnixSeconds() - job.submitted(), 0);
   if (job.state() == Record::COMMITTED && IsWorthCounting(spec.mix)) spec.records = job.records();
   spec.long_lists = co_await GetLists(coordinator.host, coordinator.catalog.meta, job);
   if (start.inputs.empty()) start.inputs = co_await DatasetsOf(coordinator, job);
@@ -458,6 +465,12 @@ Task<ShuffleSpec> SpecOf(CoordinatorContext& coordinator, Record job, JobStart s
     const OwnerId dataset(inputs[static_cast<int>(place)].id());
     return RereadForShuffle(coordinator, dataset, documents[place], std::move(blocks));
   };
+  for (size_t place = 0; place < spec.datasets.size(); ++place) {
+    const OwnerId dataset(job.datasets(static_cast<int>(place)).id());
+    spec.caches.push_back(start.inputs[place]->contents().cached()
+                              ? OpenCacheSource(coordinator, dataset, spec.datasets[place])
+                              : nullptr);
+  }
   spec.find_document = [&coordinator, inputs = job.datasets()](uint32_t place) {
     return LatestDocument(coordinator, OwnerId(inputs[static_cast<int>(place)].id()));
   };

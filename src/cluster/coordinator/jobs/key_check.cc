@@ -40,7 +40,7 @@ class KeyCheck {
  private:
   // The check needs scratch files, so those whose disks fail are asked only if there is no other.
   [[nodiscard]] std::vector<const Member*> Workers() const {
-    std::vector<const Member*> workers = fleet_.roster.Unstuck();
+    std::vector<const Member*> workers = fleet_.membership.Unstuck();
     if (workers.empty()) throw Error(ErrorKind::kUnavailable, "no worker can compare the keys");
     const auto fails = [](const Member* one) { return one->disk_fails(); };
     if (!std::ranges::all_of(workers, fails)) std::erase_if(workers, fails);
@@ -75,12 +75,12 @@ class KeyCheck {
     request.set_blobs(blobs_.size());
     request.set_slice(slice);
     request.set_slices(slices_);
-    RpcClient::Call call = co_await fleet_.rpc.Open(std::move(worker), kTaskCallPatience);
+    RpcClient::Call call = co_await fleet_.rpc.Open(std::move(worker), kTaskCallTimeout);
     co_await call->Send(request);
     for (const auto& [blob, dataset] : blobs_) {
       pb::KeyBlob next;
       *next.mutable_blob() = *blob;
-      for (const pb::Peer& holder : fleet_.roster.Holders(*blob)) *next.add_holders() = holder;
+      for (const pb::Peer& holder : fleet_.membership.Holders(*blob)) *next.add_holders() = holder;
       next.set_dataset(dataset);
       co_await call->Send(next);
       pb::Empty done;
@@ -100,7 +100,7 @@ class KeyCheck {
 Task<> RequireDistinctKeys(Fleet fleet,
                            std::span<const std::shared_ptr<const PackedDataset>> datasets) {
   if (datasets.size() < 2 || !HasKeys(datasets.front()->rest().format())) co_return;
-  co_await fleet.roster.Settled();
+  co_await fleet.membership.Settled();
   KeyCheck check(fleet, datasets);
   co_await check.Run();
 }

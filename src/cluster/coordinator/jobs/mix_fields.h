@@ -13,7 +13,7 @@ namespace eshuf {
 // Throws kInvalid, naming the field.
 MixRequest ReadMixFields(const nlohmann::json& body);
 
-// Its field `exclude` alone.
+// Reads only the body's field `exclude`.
 NumberSets ReadExcluded(const nlohmann::json& body);
 
 // As ReportSources, with `estimated`. Empty for a job that eshuf 0.1.0 made.

@@ -34,11 +34,12 @@ Task<pb::ProbeReply> Presence::Answer(const pb::Probe& probe) {
   reply.set_name(self_.name());
   reply.set_rack(coordinator_->options.rack);
   reply.set_version(ESHUF_VERSION);
-  reply.set_certificate_begins(coordinator_->options.certificate.begins);
-  reply.set_certificate_expires(coordinator_->options.certificate.expires);
-  reply.set_certificate_misnamed(coordinator_->options.certificate.misnamed);
-  reply.set_workers_live(coordinator_->fleet.roster.Usable().size());
-  reply.set_shelf_is_full(coordinator_->documents.shelves().is_full());
+  const CertificateState certificate = coordinator_->options.certificate();
+  reply.set_certificate_begins(certificate.begins);
+  reply.set_certificate_expires(certificate.expires);
+  reply.set_certificate_misnamed(certificate.misnamed);
+  reply.set_workers_live(coordinator_->fleet.membership.Usable().size());
+  reply.set_mirror_is_full(coordinator_->documents.mirrors().is_full());
   reply.set_ready(IsReady());
   reply.set_unix_seconds(coordinator_->host.UnixSeconds());
   co_return reply;
@@ -75,14 +76,14 @@ Task<> Presence::Run() {
 }
 
 Task<> Presence::KeepRegistered() {
-  co_await coordinator_->fleet.roster.Settled();
+  co_await coordinator_->fleet.membership.Settled();
   int64_t lease = 0;
   for (;;) {
     const Result<> done = co_await Try(Register(lease));
     if (!done.ok()) coordinator_->host.Log("lease_not_renewed", "{}", done.error().what());
-    co_await WaitAtMost(coordinator_->host, coordinator_->fleet.roster.changed(),
+    co_await WaitAtMost(coordinator_->host, coordinator_->fleet.membership.changed(),
                         kLeaseRenewalPeriod);
-    co_await coordinator_->host.Sleep(20ms);  // Workers come and go in crowds.
+    co_await coordinator_->host.Sleep(kFastPoll / 5);  // Workers come and go in crowds.
   }
 }
 
@@ -109,12 +110,12 @@ Task<> Presence::Register(int64_t& lease) {
 // Those that only stall count, or jobs would change hands whenever one wakes. But workers that a
 // colleague goes on hearing do not stall.
 uint32_t Presence::WorkersHeard() {
-  const Roster& roster = coordinator_->fleet.roster;
-  const size_t live = roster.Usable().size();
+  const Membership& membership = coordinator_->fleet.membership;
+  const size_t live = membership.Usable().size();
   const Instant now = coordinator_->host.Now();
   const auto is_matched = [&](const auto& one) { return Matches(live, one.second.workers_live); };
   if (std::ranges::all_of(colleagues_, is_matched)) heard_as_many_at_ = now;
-  return now - heard_as_many_at_ > kDeadAfter ? live : roster.UsableOrStalling().size();
+  return now - heard_as_many_at_ > kDeadAfter ? live : membership.UsableOrStalling().size();
 }
 
 // One that has been evicted must answer before it is evicted again, or two that cannot reach each
@@ -125,7 +126,7 @@ Task<> Presence::Watch(uint64_t incarnation, Colleague& colleague) {
   for (int failures = 0;;) {
     const Instant asked = host.Now();
     failures = co_await SeemsDead(incarnation, colleague) ? failures + 1 : 0;
-    const bool refused = host.Now() - asked < kColleagueProbePatience;
+    const bool refused = host.Now() - asked < kPingTimeout;
     if (failures >= kFailuresOfTheDead && !evicted_.contains(incarnation) &&
         (refused || extra.TrySpendOnTakeover())) {
       co_await Evict(incarnation);
@@ -150,8 +151,8 @@ Task<bool> Presence::SeemsDead(uint64_t incarnation, Colleague& colleague) {
   probe.set_look(std::exchange(colleague.nudged, false));
   const std::optional<pb::Peer> peer = PeerOf(incarnation);
   if (!peer) co_return false;
-  auto reply = co_await Try(
-      coordinator_->fleet.rpc.Ask<pb::ProbeReply>(*peer, probe, kColleagueProbePatience));
+  auto reply =
+      co_await Try(coordinator_->fleet.rpc.Ask<pb::ProbeReply>(*peer, probe, kPingTimeout));
   colleague.workers_live = reply.ok() ? reply.value().workers_live() : 0;
   if (!reply.ok()) co_return true;
   colleague.heard = true;
@@ -192,13 +193,13 @@ std::set<int64_t> Presence::Clocks() const {
     if (colleague.heard)
       clocks.insert((host.Now().time_since_epoch() + colleague.clock_offset) / 1s);
   }
-  const Roster& roster = coordinator_->fleet.roster;
+  const Membership& membership = coordinator_->fleet.membership;
   std::vector<int64_t> of_machines;
-  for (const Member* worker : roster.Usable() | std::views::take(roster.MachinesUsable())) {
+  for (const Member* worker : membership.Usable() | std::views::take(membership.MachinesUsable())) {
     of_machines.push_back(worker->heartbeat.unix_seconds() + ((host.Now() - worker->heard) / 1s));
   }
   std::ranges::sort(of_machines);
-  if (of_machines.size() < std::min(roster.Machines(), 2U)) clocks.insert(0);
+  if (of_machines.size() < std::min(membership.Machines(), 2U)) clocks.insert(0);
   if (!of_machines.empty()) {
     clocks.insert({of_machines[(of_machines.size() - 1) / 2], of_machines[of_machines.size() / 2]});
   }

@@ -57,7 +57,7 @@ class Presence {
   struct Colleague {
     explicit Colleague(Host& host) : watch(host) {}
 
-    Duration clock_offset{};    // Its Unix time less our Now().
+    Duration clock_offset{};    // That coordinator's Unix time less our Now().
     uint32_t workers_live = 0;  // None unless it has answered the last probe.
     bool heard = false;
     bool nudged = false;

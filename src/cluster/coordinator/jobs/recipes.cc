@@ -9,11 +9,13 @@
 #include "cluster/coordinator/holdings/search.h"
 #include "cluster/protocol/coding.h"
 #include "cluster/protocol/digests.h"
+#include "records/format/selection.h"
 #include "records/format/tokens.h"
 #include "records/input/input.h"
 #include "records/input/recipe_inputs.h"
 #include "records/order/mixture.h"
 #include "records/s3/location.h"
+#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -22,7 +24,7 @@ namespace {
 Task<Recipe> OutlineOf(CoordinatorContext& coordinator, const pb::JobRecord& job,
                        std::vector<StoredDataset>& datasets) {
   if (IsAborted(job)) {
-    throw Error(ErrorKind::kConflict, "job {} has no epoch: its state is {}", IdText(job.id()),
+    throw Error(codes::kNotCommitted, "job {} has no epoch: its state is {}", IdText(job.id()),
                 StateName(job));
   }
   datasets = co_await DatasetsOf(coordinator, job);
@@ -112,6 +114,7 @@ Task<Recipe> RecipeOf(CoordinatorContext& coordinator, const pb::JobRecord& job)
     const auto document = co_await OrUnavailable(FindDocument(coordinator, dataset));
     const pb::Format& own = document->rest().format();
     format = recipe.files.empty() ? own : JoinFormats(format, own);
+    recipe.selections.push_back(SelectionOf(own));
     const DropsByRecord drops = co_await DropsOf(coordinator, dataset, document->rest());
     drops_remainder |= std::ranges::count(std::views::values(drops), true) > 0;
     header_rows = std::max(header_rows, AddFiles(document->rest(), recipe, drops));

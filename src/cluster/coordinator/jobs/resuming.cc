@@ -9,7 +9,7 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kWeighingPause = 3s;
+constexpr Duration kWeighingPause = 3 * kSlowPoll;
 
 // Disks may tell of room that is of no use: it is in pieces too small, or a quota forbids it.
 Duration RestAfter(uint32_t give_ways) { return std::min(give_ways / 4, 30U) * 1s; }

@@ -7,14 +7,19 @@
 
 namespace eshuf {
 
-Absentees::Absentees(const Roster& roster, WantedFor wanted_for) {
-  for (const auto& [name, member] : roster.ByName()) {
+uint64_t DroppedDisks(const Member& worker) {
+  return std::ranges::count_if(worker.heartbeat.disks(),
+                               [](const pb::DiskReport& disk) { return !disk.failure().empty(); });
+}
+
+Absentees::Absentees(const Membership& membership, WantedFor wanted_for) {
+  for (const auto& [name, member] : membership.ByName()) {
     const bool may_reboot =
         wanted_for == WantedFor::kBlobs && member->heard_while_drained && member->expected;
     if (member->reach != Reach::kAnswers && (!member->drains() || may_reboot)) {
       names_[member->id()] = name;
-    } else if (wanted_for == WantedFor::kBlobs && member->live && member->disk_fails() &&
-               !member->drains()) {
+    } else if (wanted_for == WantedFor::kBlobs && member->live && !member->drains() &&
+               (member->disk_fails() || DroppedDisks(*member) > 0)) {
       names_[member->id()] = name + " (its disk fails)";
     }
   }

@@ -7,19 +7,23 @@
 #include <span>
 #include <string>
 
-#include "cluster/coordinator/membership/roster.h"
+#include "cluster/coordinator/membership/membership.h"
 #include "cluster/protocol/ids.h"
 
 namespace eshuf {
 
-// As of its making. A worker stops counting when it is drained or forgotten, or comes back with an
-// empty disk. But only the drain of a silent worker gives up its blobs at once. One that was heard
-// during its drain may be rebooting, and counts for those for kAbsenceMax.
+// A dropped disk may come back with its blobs, until the node is started without it. So a worker
+// that has dropped a disk cannot tell that it lacks a blob.
+uint64_t DroppedDisks(const Member& worker);
+
+// A snapshot. A worker stops counting when it is drained or forgotten, or comes back with an empty
+// disk. But only the drain of a silent worker gives up its blobs at once. A worker that was heard
+// during its drain may be rebooting, so its blobs are awaited for kAbsenceMax.
 class Absentees {
  public:
   enum class WantedFor : uint8_t { kBlobs, kTasks };
 
-  explicit Absentees(const Roster& roster, WantedFor wanted_for = WantedFor::kBlobs);
+  explicit Absentees(const Membership& membership, WantedFor wanted_for = WantedFor::kBlobs);
 
   [[nodiscard]] bool HasAny(std::span<const WorkerId> workers) const;
 

@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kMachinesToOutvoteOne = 3;
 
 // Clocks that nobody sets drift this far apart, and still agree.
-constexpr Duration kDriftMax = 60s;
+constexpr FixedDuration kDriftMax = 60s;
 
 // Heartbeats carry whole seconds, and take a while.
 constexpr int64_t kPrecisionSeconds = 2;

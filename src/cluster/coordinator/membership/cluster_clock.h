@@ -22,11 +22,11 @@ class ClusterClock {
   // No value until enough machines have been heard.
   [[nodiscard]] std::optional<int64_t> IfKnown() const;
 
-  // Throws kUnavailable instead.
+  // As IfKnown, but throws kUnavailable while there is no value.
   [[nodiscard]] int64_t UnixSeconds() const;
 
  private:
-  // Before the first real vote it goes by its own clock, unless two machines have disagreed.
+  // Before the first real vote the coordinator's clock counts, unless two machines have disagreed.
   enum class Footing : uint8_t { kOwnClock, kDisputed, kVoted };
 
   [[nodiscard]] std::optional<Duration> Verdict(std::vector<Duration> heard,

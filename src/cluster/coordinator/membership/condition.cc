@@ -27,7 +27,7 @@ constexpr int kSlackForEachStall = 3;
 bool IsHeard(const Observed& worker) { return !worker.ousted && worker.silence <= kDeadAfter; }
 
 Reach ReachOf(const Observed& worker) {
-  if (IsHeard(worker)) return worker.left_unanswered ? Reach::kMute : Reach::kAnswers;
+  if (IsHeard(worker)) return worker.left_unanswered ? Reach::kNoBlobReport : Reach::kAnswers;
   return worker.refuses_calls ? Reach::kUnreachable : Reach::kSilent;
 }
 

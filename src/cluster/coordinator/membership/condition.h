@@ -17,31 +17,31 @@ namespace eshuf {
 
 enum class Reach : uint8_t {
   kAnswers,
-  kMute,         // It is heard, but has not said which blobs it has, though it was asked.
-  kUnreachable,  // It is heard, but takes no connections. That counts as silence.
+  kNoBlobReport,  // The worker sends heartbeats, but leaves the question for its blobs open.
+  kUnreachable,   // The worker is heard, but takes no connections. That counts as silence.
   kSilent,
 };
 
 enum class DiskState : uint8_t {
   kSound,
-  kFails,  // It gets no copies, and those that it has are in doubt.
-  kStuck,  // It also hangs, unlike some other. All the worker's threads may be waiting for it.
+  kFails,  // The disk gets no copies, and those that it has are in doubt.
+  kStuck,  // The disk also hangs, unlike others. All the worker's threads may be waiting for it.
 };
 
 enum class Duty : uint8_t {
   kServes,
-  kMaintained,  // While it is away, only its last copies are made again.
-  kLeaves,      // It is drained until it stops, but its machine still owes copies.
-  kDrained,     // It serves what it holds, gets nothing new, and no longer counts.
+  kMaintained,  // While the worker is away, only its last copies are made again.
+  kLeaves,      // The worker is drained until it stops, but its machine still owes copies.
+  kDrained,     // The worker serves what it holds, gets nothing new, and no longer counts.
 };
 
 struct Condition {
   Reach reach = Reach::kSilent;
-  bool live = false;     // It can be called, and what it holds counts.
-  bool stalls = false;   // It is not, but others have lately come back from as long a silence.
-  bool expected = true;  // If not, its silence is no sign that the coordinator is cut off.
-  bool suspect = false;  // Its score stands out, so it is late for every job.
-  bool overdue = false;  // Its heartbeat is, compared with the others'.
+  bool live = false;     // The worker can be called, and what it holds counts.
+  bool stalls = false;   // Not live, but others have lately come back from as long a silence.
+  bool expected = true;  // Only an expected worker's silence suggests a cut-off coordinator.
+  bool suspect = false;  // The worker's score stands out, so it is late for every job.
+  bool overdue = false;  // The worker's heartbeat is overdue, compared with the others'.
   DiskState disk = DiskState::kSound;
   Duty duty = Duty::kServes;
 
@@ -59,10 +59,10 @@ struct Observed {
   std::string_view machine;
   Duration silence{};        // Since its last heartbeat, less the coordinator's own pauses.
   Duration stall{};          // By how much its heartbeats have lately been late, at most.
-  bool ousted = false;       // It was never heard, or another has taken its name since.
-  bool was_overdue = false;  // In this silence.
+  bool ousted = false;       // The worker was never heard, or another has taken its name.
+  bool was_overdue = false;  // The worker was judged overdue earlier in this silence.
   bool left_unanswered = false;
-  bool refuses_calls = false;  // Its heartbeats are then ignored, so its silence grows.
+  bool refuses_calls = false;  // Such a worker's heartbeats are ignored, so its silence grows.
   bool disk_unwritable = false;
   bool disk_stalls = false;
   bool disk_hangs = false;  // See disk_stalls.h, also for the next.
@@ -85,12 +85,12 @@ struct Norm {
   std::map<std::string, double, std::less<>> machine_scores;
   double suspect_score = std::numeric_limits<double>::infinity();
 
-  bool most_disks_stall = false;  // They are then only slow, and none fails for that.
+  bool most_disks_stall = false;  // The disks are then only slow, and none fails for a stall.
   bool all_disks_hang = false;
 };
 
 Norm NormOf(std::span<const Observed> workers);
-Duration SlackOf(std::span<const Observed> workers);  // As in that.
+Duration SlackOf(std::span<const Observed> workers);  // Only the Norm's slack.
 
 // Never more than half of the workers are suspects.
 Condition ConditionOf(const Observed& worker, const Norm& norm);

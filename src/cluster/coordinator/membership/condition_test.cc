@@ -36,7 +36,7 @@ TEST(Condition, OfAWorkerAmongSoundOnes) {
       {"dead", {.silence = 2600ms, .was_overdue = true, .score = 12}, {}},
       {"long dead", {.silence = 10min}, {.expected = false}},
       {"ousted", {.ousted = true}, {}},
-      {"mute", {.left_unanswered = true}, {.reach = Reach::kMute, .live = true}},
+      {"mute", {.left_unanswered = true}, {.reach = Reach::kNoBlobReport, .live = true}},
       {"just found unreachable", {.refuses_calls = true}, Live()},
       {"unreachable", {.silence = 3s, .refuses_calls = true}, {.reach = Reach::kUnreachable}},
       {"once late", {.score = 1}, Live()},

@@ -24,7 +24,8 @@ class DiskStalls {
   [[nodiscard]] bool stalled_lately() const { return since_stall_ < kLately; }
 
  private:
-  static constexpr Duration kLately = 30s;  // Longer than the pause between a slow disk's stalls.
+  // Longer than the pause between a slow disk's stalls.
+  static constexpr Duration kLately = 3 * kDiskTestMax;
 
   Duration since_stall_ = kLately;
   Duration length_{};     // Of the present stall.

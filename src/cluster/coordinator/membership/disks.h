@@ -1,8 +1,8 @@
 // How much room each worker's disk has: what heartbeats say is free, less what this coordinator has
 // lately asked workers to write. Workers whose folders are on one file system share their room.
 //
-// It is a hint, since other coordinators and other programs write too. Whoever is refused by a
-// disk calls NoteFull, and goes elsewhere.
+// The result is a hint, since other coordinators and other programs write too. Whoever is refused
+// by a disk calls NoteFull, and goes elsewhere.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -29,8 +29,8 @@ class Disks {
     // kept for rebuilds.
     uint64_t free_bytes = 0;
     uint64_t reserve_bytes = 0;
-    uint64_t lacking_bytes = 0;  // Of that share, since they are in use.
-    uint64_t kept_bytes = 0;     // The rest of it.
+    uint64_t lacking_bytes = 0;  // The part of that share that is in use.
+    uint64_t kept_bytes = 0;     // The part of that share that is free.
   };
 
   void Hear(const pb::Heartbeat& heartbeat);

@@ -6,10 +6,10 @@
 
 namespace eshuf {
 
-uint32_t CountFailureDomains(const Roster& roster) {
+uint32_t CountFailureDomains(const Membership& membership) {
   std::set<std::string_view> racks;
-  for (const Member* member : roster.Usable()) racks.insert(member->rack());
-  return racks.size() > 1 ? racks.size() : roster.MachinesUsable();
+  for (const Member* member : membership.Usable()) racks.insert(member->rack());
+  return racks.size() > 1 ? racks.size() : membership.MachinesUsable();
 }
 
 double ShareLost(uint32_t domains, uint32_t losses, uint32_t copies) {

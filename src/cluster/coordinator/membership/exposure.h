@@ -2,13 +2,20 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 
-#include "cluster/coordinator/membership/roster.h"
+#include "cluster/coordinator/membership/membership.h"
 
 namespace eshuf {
 
 // Copies lie on different failure domains: racks if there are several, and machines otherwise.
-uint32_t CountFailureDomains(const Roster& roster);
+uint32_t CountFailureDomains(const Membership& membership);
+
+// The bytes whose copies lie on just one set of failure domains, by a hash of that set.
+using BytesByDomains = std::map<uint64_t, uint64_t>;
+
+// Among more failure domains, no set has enough of an epoch to be worth counting by itself.
+inline constexpr uint32_t kDomainsCountedMax = 32;
 
 // The share of an epoch with `copies` copies, placed at random, that has none left after the loss
 // of `losses` of the `domains`. One domain is always taken to remain.

@@ -15,7 +15,7 @@ namespace {
 using ClaimSpan = std::span<const pb::FolderClaim>;
 
 // A refused process ends, and its node starts it again within 5 s.
-constexpr Duration kRefusalShownFor = 8s;
+constexpr Duration kRefusalShownFor = 8 * kSlowPoll;
 constexpr size_t kNamesShownMax = 5;
 
 std::map<uint64_t, std::vector<std::string>> ProcessesByCluster(ClaimSpan claims) {

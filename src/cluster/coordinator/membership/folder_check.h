@@ -65,7 +65,7 @@ class FolderCheck {
   [[nodiscard]] std::vector<pb::FolderClaim> Refused() const { return Recent(true); }
   [[nodiscard]] std::vector<pb::FolderClaim> Claims() const { return Recent(false); }
 
-  // Whether any of the rest names a cluster, which shows that this one has been used.
+  // Whether a claim that is not refused names a cluster, which shows that this one has been used.
   [[nodiscard]] bool AnyClaim() const;
 
   void DropSilent();

@@ -8,12 +8,12 @@
 
 namespace eshuf {
 
-inline constexpr Duration kForgetAfterDefault = 1h;
+inline constexpr FixedDuration kForgetAfterDefault = 1h;
 
 struct Absentee {
   Condition worker;
   Duration silence{};
-  bool gave_notice = false;     // Its node had it drained before it stopped.
+  bool gave_notice = false;     // The node had the worker drained before it stopped.
   bool machine_writes = false;  // Another worker of its machine takes data.
   uint32_t machines_writable = 0;
 };

@@ -33,7 +33,9 @@ TEST(Forgetting, WaitsItsTimeAndNeverLowersTheCopiesOwed) {
        {.worker = {.reach = Reach::kUnreachable}, .silence = 2h, .machines_writable = 3},
        false},
       {"mute",
-       {.worker = {.reach = Reach::kMute, .live = true}, .silence = 2h, .machines_writable = 3},
+       {.worker = {.reach = Reach::kNoBlobReport, .live = true},
+        .silence = 2h,
+        .machines_writable = 3},
        false},
   };
   for (const auto& [what, absentee, forgotten] : cases) {

@@ -11,31 +11,31 @@
 
 namespace eshuf {
 
-// The machines that are counted until the register has been read.
-inline constexpr uint32_t kEverSoMany = UINT32_MAX - 1;
+// The machines that are counted until the registry has been read.
+inline constexpr uint32_t kMachinesUnknown = UINT32_MAX - 1;
 
 // A machine that is leaving counts like a silent one, except that it is heard.
 struct Headcount {
-  uint32_t owing = 0;      // Those that are not drained. All of the next are among them.
-  uint32_t staying = 0;    // They are not leaving, and have not left with notice.
-  uint32_t expected = 0;   // To answer. See kAbsenceMax.
-  uint32_t accounted = 0;  // Of those, the ones that are heard or have left with notice.
+  uint32_t owing = 0;      // Machines that are not drained. The other counts are among them.
+  uint32_t staying = 0;    // Machines that are not leaving, and have not left with notice.
+  uint32_t expected = 0;   // Machines that are expected to answer. See kAbsenceMax.
+  uint32_t accounted = 0;  // Expected machines that are heard or have left with notice.
   uint32_t heard = 0;
-  uint32_t usable = 0;  // They are heard and stay.
+  uint32_t usable = 0;  // Machines that are heard and stay.
   uint32_t writable = 0;
-  uint32_t names = 0;  // That the workers of the owing ones give them.
+  uint32_t names = 0;  // The distinct names that workers give the owing machines.
 
   // The live workers that take new data, so that neighbours are on different machines.
   std::vector<const Member*> workers;
 
-  // Of their ids, addresses and sites and the states of their disks, in that order.
+  // A hash of those workers' ids, addresses, sites and disk states, in that order.
   uint64_t mark = 0;
 
-  // `counted` has the workers of the register. The machines of `refused` processes count as silent.
+  // `counted` has the workers of the registry. The machines of `refused` processes count as silent.
   static Headcount Of(std::span<const Member* const> counted,
                       std::span<const std::string_view> refused);
 
-  // If not, this coordinator is likely the one that is cut off.
+  // A coordinator that does not hear most machines is likely the one that is cut off.
   [[nodiscard]] bool HearsMost() const { return 2 * accounted >= expected; }
 
   // How many copies are promised when `wanted` are asked for: one on each machine if there are
@@ -43,11 +43,11 @@ struct Headcount {
   // confirms something to a user goes by this.
   [[nodiscard]] uint32_t CopiesOwed(uint32_t wanted) const;
 
-  // How many of those there can be just now, which is what healing aims for. Silent machines count
+  // How many copies there can be just now, which is what healing aims for. Silent machines count
   // only while they are the majority, so that a coordinator that is cut off settles for nothing.
   [[nodiscard]] uint32_t CopiesPossible(uint32_t wanted) const;
 
-  // The same of a blob that is new, and so is on no disk that refuses writes. If most machines
+  // CopiesPossible for a new blob, which is on no disk that refuses writes. If most machines
   // are leaving, some of those must make up half, since they may only be rebooting.
   [[nodiscard]] uint32_t CopiesWritable(uint32_t wanted) const;
 

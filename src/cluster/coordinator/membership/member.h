@@ -21,33 +21,34 @@ namespace eshuf {
 
 // A worker that is heard, but has left a call unanswered. See reach.h.
 struct Doubted {
-  int64_t last_tick = 0;  // Of its last heartbeat.
+  int64_t last_tick = 0;  // The tick of the worker's last heartbeat.
   bool unreachable = false;
 };
 
-// Its Condition is the verdict on the rest, which is what has been observed. The roster renews it
-// at each of its ticks, and whenever it notes something.
+// The fields here are observations, and the inherited Condition is the verdict on them. The
+// membership renews that verdict at each tick, and whenever it notes something.
 struct Member : Condition {
   pb::Heartbeat heartbeat;  // The latest, but with the machine and rack that it counts as in.
-  Site site;                // As it gave them.
+  Site site;                // The machine and rack as the worker gave them.
   Instant first_heard;
   Instant heard;
   int64_t silent_ticks = 0;
   Score score;
-  Score stall_seconds;  // As in Observed. It fades in the same way.
+  Score stall_seconds;  // Observed::stall, which fades as a score does.
   Stalls long_stalls;
   DiskStalls disk_stalls;
-  Condition for_jobs;     // The verdict if those count. See Fleet::is_for_job.
-  bool ousted = true;     // As in Observed.
-  bool replaced = false;  // It is no longer in the register: another has its name, or it is gone.
-  bool gave_notice = false;           // Its node is about to stop this run of it.
-  int64_t notice_tick = 0;            // When it last said so.
-  Instant steady_since;               // It has been live, and in the same state, from then on.
-  bool heard_while_drained = false;   // Or it may have been, before this coordinator began.
-  bool was_shaken = false;            // Its state has been seen to change.
-  std::optional<Instant> mute_since;  // It has not said which blobs it has, though it was asked.
+  Condition for_jobs;                // The verdict if long stalls count too. See Fleet::is_for_job.
+  bool ousted = true;                // As in Observed.
+  bool replaced = false;             // Struck off the registry: forgotten, or another has its name.
+  bool gave_notice = false;          // The worker's node is about to stop this process.
+  int64_t notice_tick = 0;           // When the node last repeated its notice.
+  Instant steady_since;              // Live, and in the same state, since then.
+  bool heard_while_drained = false;  // Also true if the drain is older than this coordinator.
+  bool was_shaken = false;           // The worker's state has been seen to change.
   std::optional<Instant>
-      missed_since;  // It has been heard again, but has yet to answer or to stay.
+      no_report_since;  // The worker was asked for its blobs, and has not answered.
+  std::optional<Instant>
+      missed_since;  // The worker is heard again, but has yet to answer or to stay.
   std::optional<Doubted> doubted;
 
   [[nodiscard]] WorkerId id() const { return WorkerId(heartbeat.peer().id()); }
@@ -55,7 +56,7 @@ struct Member : Condition {
   [[nodiscard]] const pb::Peer& peer() const { return heartbeat.peer(); }
   [[nodiscard]] std::string_view host() const { return HostOf(peer().address()); }
 
-  // Its copies are then only sources, though it may still list and give them from the page cache.
+  // Such a worker's copies are only sources, though it may list and give them from the page cache.
   [[nodiscard]] bool FailedItsTest() const {
     return heartbeat.disk_unwritable() || disk_stalls.hangs();
   }

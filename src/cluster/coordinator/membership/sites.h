@@ -23,7 +23,7 @@ struct Site {
   uint64_t network_mark = 0;              // Of its network namespace under that kernel.
   bool machine_is_given = false;          // By the operator.
 
-  // Of a heartbeat, or of an entry of the register.
+  // Of a heartbeat, or of an entry of the registry.
   static Site Of(const auto& message) {
     return {.machine = message.machine(),
             .rack = message.rack(),

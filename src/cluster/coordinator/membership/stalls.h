@@ -14,7 +14,7 @@ class Stalls {
  public:
   [[nodiscard]] Duration At(Instant now) const {
     if (longest_ == 0s) return 0s;
-    const Duration half_life = std::max(kHalfLifeMin, 2 * longest_);  // It must outlast the next.
+    const Duration half_life = std::max(kHalfLifeMin, 2 * longest_);  // Outlasts the next stall.
     return std::chrono::floor<std::chrono::milliseconds>(
         longest_ * std::exp2(-Seconds(now - ended_) / Seconds(half_life)));
   }
@@ -31,8 +31,8 @@ class Stalls {
   }
 
  private:
-  static constexpr Duration kHalfLifeMin = 15s;
-  static constexpr Duration kLong = 12s;
+  static constexpr Duration kHalfLifeMin = kFaultMemory / 2;
+  static constexpr Duration kLong = kRestartMax / 5;
   static constexpr int kLongMemory = 8;
 
   Duration longest_{};

@@ -44,13 +44,13 @@ void Describe(const Member& member, WorkerList::Entry& entry) {
 
 }  // namespace
 
-WorkerList::WorkerList(const pb::Register& stored)
+WorkerList::WorkerList(const pb::Registry& stored)
     : struck_off_(stored.struck_off().begin(), stored.struck_off().end()) {
   for (const Entry& entry : stored.workers()) entries_.emplace(entry.id(), entry);
 }
 
-pb::Register WorkerList::Stored() const {
-  pb::Register stored;
+pb::Registry WorkerList::Stored() const {
+  pb::Registry stored;
   for (const auto& [id, entry] : entries_) *stored.add_workers() = entry;
   stored.mutable_struck_off()->Assign(struck_off_.begin(), struck_off_.end());
   return stored;

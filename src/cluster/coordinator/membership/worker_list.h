@@ -1,5 +1,5 @@
-// The workers that a cluster has, and the rules by which one takes another's place. A roster
-// applies them at once to its own copy, and register.h applies the same to the stored one.
+// The workers that a cluster has, and the rules by which one takes another's place. The membership
+// applies them at once to its own copy, and worker_registry.h applies the same to the stored one.
 #pragma once
 
 #include <cstdint>
@@ -16,12 +16,12 @@ namespace eshuf {
 
 class WorkerList {
  public:
-  using Entry = pb::Register::Worker;
+  using Entry = pb::Registry::Worker;
 
   WorkerList() = default;
-  explicit WorkerList(const pb::Register& stored);
+  explicit WorkerList(const pb::Registry& stored);
 
-  [[nodiscard]] pb::Register Stored() const;
+  [[nodiscard]] pb::Registry Stored() const;
   [[nodiscard]] const std::map<WorkerId, Entry>& entries() const { return entries_; }
 
   // Lists the `live` workers as they now are, and returns whether that has changed another's entry.

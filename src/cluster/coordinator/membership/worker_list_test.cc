@@ -48,7 +48,7 @@ class WorkerListTest : public testing::Test {
 
   Instant now;
   Members members;
-  pb::Register stored;
+  pb::Registry stored;
 };
 
 TEST_F(WorkerListTest, ASilentWorkerStaysAndOneThatMovesIsListedOnce) {
@@ -110,9 +110,9 @@ TEST_F(WorkerListTest, ACoordinatorThatHasJustStartedDropsNobody) {
 }
 
 TEST(WorkerList, ARebootedHostIsNotTakenForASecondOne) {
-  pb::Register stored;
+  pb::Registry stored;
   for (const uint64_t id : {1, 2}) {
-    pb::Register::Worker& entry = *stored.add_workers();
+    pb::Registry::Worker& entry = *stored.add_workers();
     entry.set_id(id);
     entry.set_name(std::to_string(id));
     Site{.machine = entry.name(), .kernel_mark = 7}.WriteTo(entry);

@@ -11,15 +11,14 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kRemovalPeriod = 200ms;
-constexpr Duration kComparisonPeriod = 10s;
+constexpr Duration kComparisonPeriod = 2 * kUpkeepPeriod;
 
 // So that a large store is not kept busy: about a hundred times what they cost a member.
-constexpr Duration kRestForEachKey = 4ms;
-constexpr Duration kRestForEachByte = 2us;
+constexpr FixedDuration kRestForEachKey = 4ms;
+constexpr FixedDuration kRestForEachByte = 2us;
 
 // A deposed leader answers with old data only for a moment.
-constexpr Duration kStaleAtMost = 2s;
+constexpr Duration kStaleAtMost = kEtcdCallTimeout / 2;
 
 size_t AheadOf(const MetaPage& page, const std::vector<MetaPage>& others) {
   return std::ranges::count_if(
@@ -69,7 +68,7 @@ Task<> KeepComparing(Host& host, EtcdGateway& etcd) {
 
 // A majority of all members has just answered without it, so the quorum stays.
 Task<> KeepRemoving(Host& host, EtcdGateway& etcd) {
-  for (;; co_await host.Sleep(kRemovalPeriod)) {
+  for (;; co_await host.Sleep(kPauseBeforeRetry)) {
     for (const std::string& id : etcd.reads().TakeOutvoted()) {
       // If this fails, the next comparison finds the member again.
       if ((co_await Try(etcd.Write("cluster/member/remove", {{"ID", id}}))).ok()) {

@@ -13,8 +13,7 @@ namespace {
 
 using nlohmann::json;
 
-constexpr Duration kTrustedFor = 200ms;
-constexpr Duration kReturnPeriod = 5s;
+constexpr Duration kTrustedFor = 2 * kFastPoll;
 
 // A write that etcd refuses for lack of space may have been applied all the same.
 ErrorKind KindOfGrpcCode(int code) {
@@ -107,7 +106,7 @@ Task<Semaphore::Permit> EtcdGateway::TurnFor(std::string_view method) {
   if (host_->traits().priority == Priority::kBackground) {
     co_return co_await background_turns_.Acquire();
   }
-  co_return co_await Within(*host_, kEtcdCallPatience, "etcd", turns_.Acquire());
+  co_return co_await Within(*host_, kEtcdCallTimeout, "etcd", turns_.Acquire());
 }
 
 Task<json> EtcdGateway::Read(std::string method, json request) {
@@ -141,7 +140,7 @@ Task<MetaPage> EtcdGateway::ReadKeysAt(const KeyRange& range, size_t member, int
   const bool is_range = range.each.empty();
   json request = is_range ? RequestFor(range, revision) : RequestFor(range.each, revision);
   json reply = co_await Ask(members_[member], is_range ? "kv/range" : "kv/txn", std::move(request),
-                            kEtcdCallPatience);
+                            kEtcdCallTimeout);
   MetaPage page{.count = static_cast<uint64_t>(EtcdNumber(reply, "count")),
                 .more = reply.value("more", false),
                 .revision = revision != 0 ? revision : EtcdRevision(reply),
@@ -156,7 +155,7 @@ void EtcdGateway::NoteLatency(Instant began) {
 }
 
 Duration EtcdGateway::HeadStart() const {
-  return std::clamp(4 * usual_latency_, kEtcdHeadStart, kEtcdCallPatience / 2);
+  return std::clamp(4 * usual_latency_, kEtcdHeadStart, kEtcdCallTimeout / 2);
 }
 
 Task<json> EtcdGateway::FirstAnswer(std::string method, json request) {
@@ -164,7 +163,7 @@ Task<json> EtcdGateway::FirstAnswer(std::string method, json request) {
   const Duration head_start = HeadStart();
   Reading reading{.method = std::move(method), .request = std::move(request)};
   const bool returning = preferred_ && began >= next_return_;
-  if (returning) next_return_ = began + kReturnPeriod;
+  if (returning) next_return_ = began + kUpkeepPeriod;
   const size_t first = returning ? *preferred_ : favourite_;
   TaskGroup askers(*host_);
   // The first starts last, so that the others are listening if it fails at once.
@@ -172,7 +171,7 @@ Task<json> EtcdGateway::FirstAnswer(std::string method, json request) {
     askers.Spawn(KeepAsking(reading, (first + rank) % members_.size(),
                             rank == 0 ? Duration::zero() : head_start));
   }
-  askers.Spawn(host_->Sleep(kEtcdCallPatience));
+  askers.Spawn(host_->Sleep(kEtcdCallTimeout));
   co_await askers.JoinAny();
   if (!reading.outcome) {
     throw Error(ErrorKind::kUnavailable, "etcd has no quorum: {}", reading.last_failure);
@@ -185,7 +184,7 @@ Task<> EtcdGateway::KeepAsking(Reading& reading, size_t member, Duration head_st
   if (head_start > Duration::zero()) co_await WaitAtMost(*host_, reading.failed, head_start);
   while (true) {
     Result<json> reply =
-        co_await Try(Ask(members_[member], reading.method, reading.request, kEtcdCallPatience));
+        co_await Try(Ask(members_[member], reading.method, reading.request, kEtcdCallTimeout));
     if (!reply.Is(ErrorKind::kUnavailable) && !reply.Is(ErrorKind::kDenied)) {
       // An answer that was long on its way does not undo a return to the preferred member.
       if (favourite_ != preferred_ || head_start > Duration::zero()) favourite_ = member;
@@ -203,19 +202,19 @@ Task<json> EtcdGateway::Write(std::string method, json request) {
   const Semaphore::Permit turn = co_await TurnFor(method);
   if (host_->Now() >= favourite_trusted_until_) co_await FirstAnswer("kv/range", QuorumProbe());
   Result<json> reply = co_await Try(
-      Ask(members_[favourite_], std::move(method), std::move(request), kEtcdCallPatience));
+      Ask(members_[favourite_], std::move(method), std::move(request), kEtcdCallTimeout));
   if (reply.Is(ErrorKind::kUnavailable)) favourite_trusted_until_ = {};
   co_return std::move(reply.value());
 }
 
 Task<json> EtcdGateway::Ask(std::string member, std::string method, json request,
-                            Duration patience) {
+                            Duration timeout) {
   // With this header a member that knows no leader refuses at once, instead of waiting for one.
   HttpRequest post{.method = "POST",
                    .path = "/v3/" + method,
                    .headers = {{"grpc-metadata-hasleader", "true"}},
                    .body = request.dump()};
-  const HttpResponse response = co_await http_->Send(member, std::move(post), patience);
+  const HttpResponse response = co_await http_->Send(member, std::move(post), timeout);
   json reply = json::parse(response.body, nullptr, false);
   if (!reply.is_object()) {
     throw Error(ErrorKind::kUnavailable, "{}: status {} without JSON", member, response.status);
@@ -227,8 +226,8 @@ Task<json> EtcdGateway::Ask(std::string member, std::string method, json request
   co_return reply;
 }
 
-Task<> EtcdGateway::ConfirmQuorum(std::string member, Duration patience) {
-  co_await Ask(std::move(member), "kv/range", QuorumProbe(), patience);
+Task<> EtcdGateway::ConfirmQuorum(std::string member, Duration timeout) {
+  co_await Ask(std::move(member), "kv/range", QuorumProbe(), timeout);
 }
 
 Task<std::vector<MetaMember>> EtcdGateway::Survey() {
@@ -244,15 +243,15 @@ Task<std::vector<MetaMember>> EtcdGateway::Survey() {
 Task<> EtcdGateway::Examine(MetaMember& member) {
   HttpRequest request{.method = "GET", .path = "/version"};
   Result<HttpResponse> version_reply =
-      co_await Try(http_->Send(member.address, std::move(request), kEtcdProbePatience));
+      co_await Try(http_->Send(member.address, std::move(request), kEtcdProbeTimeout));
   const json versions =
       json::parse(version_reply.ok() ? version_reply.value().body : "", nullptr, false);
   if (!versions.is_object()) co_return;
   member.version = versions.value("etcdserver", "");
-  member.votes = (co_await Try(ConfirmQuorum(member.address, kEtcdProbePatience))).ok();
+  member.votes = (co_await Try(ConfirmQuorum(member.address, kEtcdProbeTimeout))).ok();
   if (!member.votes) co_return;
   Result<json> status =
-      co_await Try(Ask(member.address, "maintenance/status", json::object(), kEtcdProbePatience));
+      co_await Try(Ask(member.address, "maintenance/status", json::object(), kEtcdProbeTimeout));
   if (!status.ok()) co_return;
   member.cluster = status.value()["header"].value("cluster_id", "");
   member.bytes = EtcdNumber(status.value(), "dbSize");

@@ -62,10 +62,10 @@ class EtcdGateway {
 
   // One try at one member.
   Task<nlohmann::json> Ask(std::string member, std::string method, nlohmann::json request,
-                           Duration patience);
+                           Duration timeout);
 
   // Returns only if `member` follows a leader that a quorum has confirmed.
-  Task<> ConfirmQuorum(std::string member, Duration patience);
+  Task<> ConfirmQuorum(std::string member, Duration timeout);
 
   [[nodiscard]] Host& host() const { return *host_; }
 

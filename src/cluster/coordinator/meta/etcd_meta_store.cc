@@ -152,7 +152,7 @@ Task<std::vector<MetaMember>> EtcdMetaStore::Members() {
   std::vector<MetaMember> members = co_await etcd_->Survey();
   if (const std::optional<std::string> voter = DiscountStrangers(members)) {
     Result<json> real =
-        co_await Try(etcd_->Ask(*voter, "cluster/member/list", json::object(), kEtcdProbePatience));
+        co_await Try(etcd_->Ask(*voter, "cluster/member/list", json::object(), kEtcdProbeTimeout));
     if (real.ok()) AddUnlistedVoters(real.value()["members"], members);
   }
   co_return members;

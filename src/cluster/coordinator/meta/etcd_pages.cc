@@ -57,8 +57,7 @@ Task<MetaPage> EtcdPages::Next(int64_t revision, bool everyone) {
   if (page.Is(ErrorKind::kUnavailable) && range_.limit > 1 && !(is_narrow && is_first)) {
     range_.limit = 1;
     Task<MetaPage> read = read_(range_, revision, everyone);
-    Result<MetaPage> one =
-        co_await Try(Within(*host_, kEtcdProbePatience, "etcd", std::move(read)));
+    Result<MetaPage> one = co_await Try(Within(*host_, kEtcdProbeTimeout, "etcd", std::move(read)));
     if (one.ok()) page = std::move(one);
   }
   Turn(page.value());

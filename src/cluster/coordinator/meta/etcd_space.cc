@@ -14,21 +14,22 @@ namespace {
 
 using nlohmann::json;
 
-constexpr Duration kLookPeriod = 3s;
-constexpr Duration kShrinkPatience = 300s;
+constexpr Duration kLookPeriod = 3 * kSlowPoll;
+constexpr Duration kShrinkTimeout = 30 * kDiskTestMax;
 
 // A shrunk file grows again with the first writes, by the pages that they copy.
-constexpr Duration kRegrowthTime = 500ms;
+constexpr FixedDuration kRegrowthTime = 500ms;
 
 // About the largest transaction, so that the alarm stays while any write would be refused.
 constexpr size_t kTrialBytes = kMiB - kKiB;
 
 Task<> DropHistory(EtcdGateway& etcd, const std::string& member) {
-  const json status = co_await etcd.Ask(member, "maintenance/status", json::object(), 4s);
+  const json status =
+      co_await etcd.Ask(member, "maintenance/status", json::object(), kEtcdCallTimeout);
   // A member that crashes while it compacts up to the latest revision can lose that revision.
   const json request{{"revision", EtcdRevision(status) - 1}, {"physical", true}};
   const Result<json> done =
-      co_await Try(etcd.Ask(member, "kv/compaction", request, kShrinkPatience));
+      co_await Try(etcd.Ask(member, "kv/compaction", request, kShrinkTimeout));
   if (!done.ok() && !done.Is(ErrorKind::kConflict)) throw Error(done.error());
 }
 
@@ -53,8 +54,8 @@ Task<> ClearSpaceAlarm(Host& host, EtcdGateway& etcd) {
     if (member.bytes_in_use >= member.bytes / 10 * 9) continue;
     // Before 3.4.38 and 3.5.23, a member that takes in a snapshot meanwhile can corrupt its file.
     // One that serves a linearizable read has caught up, and needs none.
-    co_await etcd.ConfirmQuorum(member.address, 4s);
-    co_await etcd.Ask(member.address, "maintenance/defragment", json::object(), kShrinkPatience);
+    co_await etcd.ConfirmQuorum(member.address, kEtcdCallTimeout);
+    co_await etcd.Ask(member.address, "maintenance/defragment", json::object(), kShrinkTimeout);
   }
   json listed = co_await etcd.Write("maintenance/alarm", {{"action", "GET"}});
   for (json& alarm : listed["alarms"]) {

@@ -29,7 +29,7 @@ class MajorityReads::Poll {
     Host& host = *reads_->host_;
     const std::vector<size_t> order = reads_->order_;
     const Instant others_due = host.Now() + (everyone ? 0s : reads_->head_start_);
-    const Instant deadline = host.Now() + kEtcdCallPatience;
+    const Instant deadline = host.Now() + kEtcdCallTimeout;
     TaskGroup askers(host);
     for (size_t asked = 0; ended_ < pages.size() && host.Now() < deadline;) {
       const size_t have = revision_ == 0 ? answered() : LargestGroup().size();

@@ -1,4 +1,4 @@
-// The twin of etcd in memory, for tests and the simulator.
+// A fake of etcd in memory, for tests and the simulator.
 #pragma once
 
 #include <cstdint>

@@ -1,5 +1,5 @@
 // The cluster's one source of truth: a linearizable map with transactions and leases.
-// It is etcd in production, and a twin in memory in the simulator.
+// It is etcd in production, and a fake in memory in the simulator.
 #pragma once
 
 #include <cstddef>
@@ -47,7 +47,7 @@ struct MetaMember {
   uint64_t bytes = 0;   // Of its file.
   uint64_t bytes_in_use = 0;
   std::string cluster;    // The store's own id for the cluster in which it votes.
-  bool unlisted = false;  // It is a voter that the coordinator was not told of, and is not asked.
+  bool unlisted = false;  // A voter that the coordinator was not told of, and does not ask.
 };
 
 // Applies all its changes if all its conditions hold, and otherwise none.
@@ -97,7 +97,7 @@ class MetaStore {
   // listed off them. A store that keeps its history stops once it has about so many bytes.
   virtual Task<MetaListing> ListSpans(std::vector<KeySpan>& spans, int64_t revision, size_t bytes);
 
-  // It never throws, and takes at most a few seconds.
+  // Members never throws, and takes at most a few seconds.
   virtual Task<std::vector<MetaMember>> Members();
 
   // The revision of the changes, or no value if a condition failed.
@@ -106,7 +106,7 @@ class MetaStore {
 
   virtual Task<int64_t> GrantLease(Duration time_to_live) = 0;
   virtual Task<bool> RenewLease(int64_t lease) = 0;  // False if it has ended.
-  virtual Task<> RevokeLease(int64_t lease) = 0;     // It may have ended already.
+  virtual Task<> RevokeLease(int64_t lease) = 0;     // The lease may have ended already.
 
   // Forgets the history before `revision`, so that the store stops growing.
   virtual Task<> Compact(int64_t revision) = 0;

@@ -1,4 +1,4 @@
-// One suite for etcd and for its twin, so that what the simulator shows holds in production.
+// One suite for etcd and for its fake, so that what the simulator shows holds in production.
 #include "cluster/coordinator/meta/meta_store.h"
 
 #include <gmock/gmock.h>

@@ -17,15 +17,13 @@ namespace {
 
 constexpr size_t kLargeBytes = 10 * kKiB;  // More than a jumbo frame.
 constexpr size_t kWorkersAtOnce = 64;
-constexpr Duration kCallPatience = 1s;
-constexpr Duration kPause = 200ms;
 constexpr int kSmallCalls = 15;
 constexpr size_t kOutsidersMax = 3;
 
 Task<> Echo(Fleet fleet, pb::Peer peer, size_t bytes) {
   pb::Echo echo;
   echo.mutable_padding()->resize(bytes);
-  co_await fleet.rpc.Ask<pb::Echo>(std::move(peer), echo, kCallPatience);
+  co_await fleet.rpc.Ask<pb::Echo>(std::move(peer), echo, kPingTimeout);
 }
 
 // Until it has passed, `fault` names the step at which it is.
@@ -34,13 +32,13 @@ Task<> TryPaths(Fleet fleet, const Member& worker, std::string_view& fault) {
   co_await Echo(fleet, worker.peer(), kLargeBytes);
   fault = "its download port takes no connections";
   const std::string address = SplitUrl(worker.heartbeat.url()).address;
-  co_await Within(fleet.host, kCallPatience, address, fleet.host.network().Connect(address));
+  co_await Within(fleet.host, kPingTimeout, address, fleet.host.network().Connect(address));
   fault = "";
 }
 
 Task<> AnswersSmallCalls(Fleet fleet, const Member& worker) {
   for (int call = 0; call < kSmallCalls; ++call) {
-    co_await fleet.host.Sleep(kPause);
+    co_await fleet.host.Sleep(kPauseBeforeRetry);
     co_await Echo(fleet, worker.peer(), 0);
   }
 }
@@ -64,14 +62,14 @@ std::vector<const Member*> Outsiders(const std::vector<const Member*>& workers,
 Task<> TryFrom(Fleet fleet, const Member& outsider, const Member& worker, std::set<bool>& fails) {
   pb::Echo echo;
   echo.set_address(SplitUrl(worker.heartbeat.url()).address);
-  auto answer = co_await Try(fleet.rpc.Ask<pb::Echo>(outsider.peer(), echo, 2 * kCallPatience));
+  auto answer = co_await Try(fleet.rpc.Ask<pb::Echo>(outsider.peer(), echo, 2 * kPingTimeout));
   if (answer.ok()) fails.insert(answer.value().address_fails());
 }
 
 // An outsider that is silent, or is the only one to fail, proves nothing.
 Task<> UntilOutsidersConnect(Fleet fleet, const Member& worker,
                              std::vector<const Member*> outsiders, std::string_view& fault) {
-  for (;; co_await fleet.host.Sleep(kPause)) {
+  for (;; co_await fleet.host.Sleep(kPauseBeforeRetry)) {
     std::set<bool> fails;
     co_await ForEach(fleet.host, outsiders.size(), kOutsidersMax, [&](size_t index) {
       return TryFrom(fleet, *outsiders[index], worker, fails);
@@ -84,7 +82,8 @@ Task<> UntilOutsidersConnect(Fleet fleet, const Member& worker,
 
 Task<> UntilPathsWork(Fleet fleet, const Member& worker, std::vector<const Member*> outsiders,
                       std::string_view& fault) {
-  while (!(co_await Try(TryPaths(fleet, worker, fault))).ok()) co_await fleet.host.Sleep(kPause);
+  while (!(co_await Try(TryPaths(fleet, worker, fault))).ok())
+    co_await fleet.host.Sleep(kPauseBeforeRetry);
   co_await UntilOutsidersConnect(fleet, worker, std::move(outsiders), fault);
 }
 
@@ -103,7 +102,7 @@ Task<> Examine(Fleet fleet, const Member& worker, std::vector<const Member*> out
 
 Task<std::vector<std::string>> FindBrokenPaths(Fleet fleet, std::string machine,
                                                std::vector<std::string> coordinators) {
-  const std::vector<const Member*> workers = fleet.roster.Usable();
+  const std::vector<const Member*> workers = fleet.membership.Usable();
   std::vector<std::string> broken;
   co_await ForEach(fleet.host, workers.size(), kWorkersAtOnce, [&](size_t index) {
     const Member& worker = *workers[index];

@@ -11,11 +11,11 @@ namespace eshuf {
 namespace {
 
 // The worker is missed only kDeadAfter later, so one lost call is not enough.
-constexpr Duration kUnreachableAfter = 5s;
+constexpr Duration kUnreachableAfter = 2 * kDeadAfter;
 
 // The request is about no job, and needs neither the worker's disk nor its memory.
 Task<> Call(Fleet fleet, const Member& worker) {
-  Roster& roster = fleet.roster;
+  Membership& membership = fleet.membership;
   const uint64_t incarnation = worker.heartbeat.incarnation();
   const auto is_in_doubt = [&] {
     return worker.doubted && worker.heartbeat.incarnation() == incarnation;
@@ -25,7 +25,7 @@ Task<> Call(Fleet fleet, const Member& worker) {
     const auto answer = co_await Try(fleet.rpc.Ask(worker.peer(), nothing, kUnreachableAfter));
     const bool reached = !answer.Is(ErrorKind::kUnavailable);
     if (is_in_doubt() && (reached || fleet.host.Now() - began >= kUnreachableAfter)) {
-      roster.NoteReached(worker.id(), reached);
+      membership.NoteReached(worker.id(), reached);
     }
     if (reached) co_return;
     fleet.rpc.CloseIdle(worker.peer());
@@ -39,9 +39,9 @@ Task<> KeepCallingDoubtedWorkers(Fleet fleet) {
   std::map<WorkerId, TaskGroup> calls;
   for (;; co_await fleet.host.Sleep(kHeartbeatInterval)) {
     std::erase_if(calls, [&](const auto& call) {
-      return call.second.running() == 0 || !fleet.roster.Find(call.first)->doubted;
+      return call.second.running() == 0 || !fleet.membership.Find(call.first)->doubted;
     });
-    for (const auto& [id, member] : fleet.roster.members()) {
+    for (const auto& [id, member] : fleet.membership.members()) {
       if (!member.doubted) continue;
       const auto [call, is_new] = calls.try_emplace(id, fleet.host);
       if (is_new) call->second.Spawn(Call(fleet, member));

@@ -7,7 +7,7 @@
 
 namespace eshuf {
 
-// Calls each worker that the roster doubts, for as long as it does. Until cancelled.
+// Calls each worker that the membership doubts, for as long as it does. Until cancelled.
 Task<> KeepCallingDoubtedWorkers(Fleet fleet);
 
 }  // namespace eshuf

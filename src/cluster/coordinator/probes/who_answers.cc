@@ -4,12 +4,11 @@
 #include <utility>
 
 #include "cluster/protocol/who_answers.pb.h"
+#include "runtime/base/error_codes.h"
 #include "runtime/net/pass.h"
 
 namespace eshuf {
 namespace {
-
-constexpr Duration kPatienceForEachHop = 1s;
 
 struct Answering {
   Task<pb::Answerer> Answer(const pb::WhoAnswers& question) {
@@ -43,13 +42,11 @@ Task<uint64_t> AskWhoAnswers(Host& host, std::string secret, std::string asked,
   peer.set_address(asked);
   pb::WhoAnswers question;
   question.set_address(address);
-  const Duration patience = (address.empty() ? 1 : 2) * kPatienceForEachHop;
-  const pb::Answerer answerer = co_await rpc.Ask<pb::Answerer>(peer, question, patience);
+  const Duration timeout = (address.empty() ? 1 : 2) * kPingTimeout;
+  const pb::Answerer answerer = co_await rpc.Ask<pb::Answerer>(peer, question, timeout);
   co_return answerer.id();
 }
 
-bool IsOtherRelease(const Error& failure) {
-  return std::string_view(failure.what()).find("versions differ: ") != std::string_view::npos;
-}
+bool IsOtherRelease(const Error& failure) { return failure.Has(codes::kVersionsDiffer); }
 
 }  // namespace eshuf

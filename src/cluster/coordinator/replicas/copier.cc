@@ -21,7 +21,7 @@ constexpr size_t kWidthMax = 8192;
 constexpr size_t kStepsAtATime = 512;
 constexpr size_t kHostsForEachTrickle = 32;
 constexpr size_t kDestinationsCompared = 16;
-constexpr Duration kWatchPause = 250ms;
+constexpr Duration kWatchPause = kSlowPoll / 4;
 
 // When so many workers have failed to fetch a blob, the fault is likely with its holders.
 constexpr size_t kTriesMax = 4;
@@ -35,13 +35,16 @@ constexpr uint64_t kUrgentCopiesForEachLink = 16;
 constexpr uint64_t kMemoryForEachCopy = 16'000'000;
 
 // A copy dawdles once it has taken that long, and also so many times as long as the others did.
-Duration AmpleTimeFor(uint64_t bytes) { return 500ms + (1s * bytes / kMiB); }
+Duration AmpleTimeFor(uint64_t bytes) { return (2 * kLateMargin) + (1s * bytes / kMiB); }
 constexpr double kDawdlingFactor = 8;
 
 // A notice may last only seconds, so the healer's copies are given less.
-constexpr Duration kOutrunAfter = 1s;
+constexpr Duration kOutrunAfter = 4 * kLateMargin;
 constexpr double kOutrunFactor = 4;
-constexpr Duration kSlowReceiverRest = 20s;
+constexpr Duration kSlowReceiverRest = 2 * kFaultMemory / 3;
+
+// If more receivers seem slow, they were compared with copies that were unusually quick.
+constexpr size_t kMachinesForEachSlowOne = 4;
 
 // Both ends of a copy may stall. Only a job waits for that.
 Duration TimeForStalls(Fleet fleet) { return fleet.is_for_job ? 2 * fleet.slack() : 0s; }
@@ -54,8 +57,8 @@ size_t SendsAtOnce(const Member& worker, Urgency urgency) {
   return std::max<size_t>(2, for_link / std::max(worker.heartbeat.link_users(), 1U));
 }
 
-Task<> Ask(RpcClient& rpc, pb::Peer worker, const pb::CopyBlob& request, Duration patience) {
-  co_await rpc.Ask(std::move(worker), request, patience);
+Task<> Ask(RpcClient& rpc, pb::Peer worker, const pb::CopyBlob& request, Duration timeout) {
+  co_await rpc.Ask(std::move(worker), request, timeout);
 }
 
 std::pair<uint64_t, uint64_t> KeyOf(Cargo cargo) {
@@ -118,7 +121,7 @@ class Copier::Passage {
 struct Copier::Order {
   uint64_t bytes = 0;
   Urgency urgency = Urgency::kDataset;
-  int patience = 0;  // See Transfer.
+  int timeout = 0;  // See Transfer.
   std::shared_ptr<CopyBatch::Speeds> speeds;
   pb::CopyBlob request;
   const Member* destination = nullptr;
@@ -147,7 +150,7 @@ Task<> Copier::Run(CopyBatch& batch, size_t count, std::function<Task<>(size_t)>
 Task<> Copier::Run(CopyBatch& batch, std::vector<size_t> counts,
                    std::function<Task<>(size_t, size_t)> step) {
   const size_t width =
-      std::min(2 * kUrgentCopiesForEachLink * (fleet_.roster.members().size() + 1), kWidthMax);
+      std::min(2 * kUrgentCopiesForEachLink * (fleet_.membership.members().size() + 1), kWidthMax);
   std::vector<size_t> strides(counts.size());
   std::ranges::transform(counts, strides.begin(), SpreadingStride);
   const auto spread = [&](size_t turn) {
@@ -164,34 +167,39 @@ void Copier::ForgetCopiesMadeBefore(Instant time) {
                 [time](const auto& one) { return one.second->ended_at.value_or(time) < time; });
 }
 
-void Copier::SetLargeJobsRunning(bool running) {
-  const auto now = running ? std::optional(fleet_.roster.generation()) : std::nullopt;
-  if (std::exchange(trickles_in_, now) == now) return;
-  std::set<std::string_view> hosts;
-  for (const Member* worker : fleet_.roster.Usable()) hosts.insert(worker->host());
-  for (Gate* const gate : {&repairs_beside_jobs_, &spares_beside_jobs_}) {
-    gate->limit = running ? 2 + (hosts.size() / kHostsForEachTrickle) : SIZE_MAX;
-    gate->line.WakeFirst();
+void Copier::SetLargeJobsRunning(bool running, bool spares_are_behind) {
+  const auto now = running ? std::optional(fleet_.membership.generation()) : std::nullopt;
+  if (std::exchange(trickles_in_, now) != now) {
+    std::set<std::string_view> hosts;
+    for (const Member* worker : fleet_.membership.Usable()) hosts.insert(worker->host());
+    repairs_beside_jobs_.limit = running ? 2 + (hosts.size() / kHostsForEachTrickle) : SIZE_MAX;
+    repairs_beside_jobs_.line.WakeFirst();
   }
+  spares_beside_jobs_.limit = spares_are_behind ? SIZE_MAX : repairs_beside_jobs_.limit;
+  spares_beside_jobs_.line.WakeFirst();
+}
+
+bool Copier::AnyUnderWay(Urgency urgency) const {
+  return under_way_.contains(urgency) && under_way_.at(urgency) > 0;
+}
+
+bool Copier::MovesLastCopies() const {
+  return AnyUnderWay(Urgency::kLeavingBlock) || AnyUnderWay(Urgency::kLastCopy);
 }
 
 bool Copier::IsRescuing() const {
-  const auto any = [this](Urgency urgency) {
-    return under_way_.contains(urgency) && under_way_.at(urgency) > 0;
-  };
-  return any(Urgency::kLeavingBlock) || any(Urgency::kLastCopy) ||
-         (any(Urgency::kDrain) && LossesPileUp(fleet_.roster));
+  return MovesLastCopies() || (AnyUnderWay(Urgency::kDrain) && LossesPileUp(fleet_.membership));
 }
 
 bool Copier::HasRoom(const Member& worker, Cargo cargo, Urgency urgency) const {
   if (worker.disk_fails()) return false;
-  const Disks& disks = fleet_.roster.disks();
+  const Disks& disks = fleet_.membership.disks();
   if (urgency == Urgency::kLeavingBlock || urgency == Urgency::kMakingRoom) {
     return disks.HasRoom(worker.id(), cargo.bytes, DiskUse::kWork);
   }
   // A segment is not spread over machines, and can be half as large as a worker's memory.
   const uint64_t for_rebuilds =
-      std::max(kRebuildWrites * bytes_lost_ / std::max(fleet_.roster.Machines(), 1U),
+      std::max(kRebuildWrites * bytes_lost_ / std::max(fleet_.membership.MachinesUsable(), 1U),
                std::min(bytes_lost_, worker.heartbeat.memory_bytes() / 2));
   if (urgency == Urgency::kLastCopy) {
     const Disks::Disk& disk = disks.Of(worker.id());
@@ -206,7 +214,7 @@ bool Copier::HasRoom(const Member& worker, Cargo cargo, Urgency urgency) const {
 const Member* Copier::ChooseDestination(Cargo cargo, std::span<const WorkerId> apart,
                                         const std::set<WorkerId>& tried, Urgency urgency,
                                         size_t set_size) {
-  const Roster& roster = fleet_.roster;
+  const Membership& membership = fleet_.membership;
   // The sets can give one machine three times its share, and a job waits for the last copy.
   const uint64_t share = bytes_given_ / sending_.size();
   const auto has_enough = [&](WorkerId worker) {
@@ -224,30 +232,58 @@ const Member* Copier::ChooseDestination(Cargo cargo, std::span<const WorkerId> a
     return Bid{.is_late = worker.late() || !worker.live || has_enough(worker.id()) ||
                           is_busy(worker) || fleet_.host.Now() < receiving_[worker.id()].slow_until,
                .load = static_cast<int64_t>(receiving_[worker.id()].load),
-               .turn = static_cast<uint64_t>(10 * roster.disks().Fullness(worker.id()))};
+               .turn = static_cast<uint64_t>(10 * membership.disks().Fullness(worker.id()))};
   };
-  const std::vector<Location> holders = LocationsOf(roster, apart);
-  return takers_.Place({.holders = holders,
-                        .set_size = set_size,
-                        .chance = fleet_.host.Random(),
-                        .compared = kDestinationsCompared},
-                       bid);
+  const std::vector<Location> holders = LocationsOf(membership, apart);
+  return candidates_.Place({.holders = holders,
+                            .set_size = set_size,
+                            .chance = fleet_.host.Random(),
+                            .compared = kDestinationsCompared},
+                           bid);
+}
+
+// A worker's load is the copies that it receives beyond those that fill its link. A slow one is
+// still better than a long line at another.
+const Member* Copier::ChooseFreeLink(Cargo cargo, std::span<const WorkerId> apart,
+                                     const std::set<WorkerId>& tried, Urgency urgency) {
+  const Membership& membership = fleet_.membership;
+  const auto bid = [&](const Member& worker) -> std::optional<Bid> {
+    if (tried.contains(worker.id()) || !HasRoom(worker, cargo, urgency)) return std::nullopt;
+    const Gate& in = receiving_[worker.id()];
+    const size_t full = SendsAtOnce(worker, urgency);
+    const size_t load = in.load + 1 + (fleet_.host.Now() < in.slow_until ? 2 * full : 0);
+    const bool would_wait = urgency > Urgency::kLeavingSegment && !in.last_copies.empty();
+    const bool fills_up = membership.disks().Fullness(worker.id()) > 0.5;
+    return Bid{.is_late = worker.late() || !worker.live || would_wait,
+               .load = static_cast<int64_t>(std::max(load, full) - full),
+               .turn = stored_bytes_[worker.id()] + (fills_up ? UINT64_MAX / 2 : 0)};
+  };
+  const std::vector<Location> holders = LocationsOf(membership, apart);
+  return candidates_.Place(
+      {.holders = holders, .chance = fleet_.host.Random(), .compared = kDestinationsCompared}, bid);
 }
 
 // While others are under way and none has ended, the links may be slow for all.
 Task<> Copier::ThrowIfItDawdles(const Order& order) {
-  if (order.patience == 0) co_await Forever();
+  if (order.timeout == 0) co_await Forever();
   const auto is_another = [&](const auto& in) {
     return in.first != order.destination->id() && in.second.running > 0;
   };
   for (int times = 1;; ++times) {
-    co_await fleet_.host.Sleep((order.patience * AmpleTimeFor(order.bytes)) +
-                               TimeForStalls(fleet_));
+    co_await fleet_.host.Sleep((order.timeout * AmpleTimeFor(order.bytes)) + TimeForStalls(fleet_));
     if (time_allowed_ == 0s ? std::ranges::none_of(receiving_, is_another)
                             : times * time_allowed_ > kDawdlingFactor * time_taken_) {
       throw Error(ErrorKind::kUnavailable, "a copy takes too long");
     }
   }
+}
+
+bool Copier::AreManySlowBeside(WorkerId receiver) const {
+  const auto is_slow = [&](const auto& in) {
+    return in.first != receiver && fleet_.host.Now() < in.second.slow_until;
+  };
+  const size_t slow = std::ranges::count_if(receiving_, is_slow);
+  return kMachinesForEachSlowOne * slow >= fleet_.membership.MachinesUsable();
 }
 
 // Another receiver is no help if the source is slow. So a copy is compared with those from the same
@@ -257,13 +293,15 @@ Task<> Copier::ThrowIfOutrun(const Order& order) {
   const Instant began = host.Now();
   const auto is_outrun = [&] {
     CopyBatch::Times others = order.speeds->by_source[order.source()];
-    if (others.allowed == 0s && order.patience == 1) others = order.speeds->all;
+    if (others.allowed == 0s && order.timeout == 1) others = order.speeds->all;
     return Seconds(host.Now() - began) * Seconds(others.allowed) >
-           order.patience * kOutrunFactor * Seconds(AmpleTimeFor(order.bytes)) *
+           order.timeout * kOutrunFactor * Seconds(AmpleTimeFor(order.bytes)) *
                Seconds(others.taken);
   };
-  co_await host.Sleep(order.patience * kOutrunAfter);
-  while (!is_outrun()) co_await host.Sleep(kWatchPause);
+  co_await host.Sleep(order.timeout * kOutrunAfter);
+  while (!is_outrun() || AreManySlowBeside(order.destination->id())) {
+    co_await host.Sleep(kWatchPause);
+  }
   receiving_[order.destination->id()].slow_until = host.Now() + kSlowReceiverRest;
   throw Error(ErrorKind::kUnavailable, "a copy takes too long");
 }
@@ -271,30 +309,38 @@ Task<> Copier::ThrowIfOutrun(const Order& order) {
 // A machine that vanishes closes no connection.
 Task<> Copier::ThrowIfItStalls(const Order& order) {
   if (order.urgency == Urgency::kCommit) return ThrowIfItDawdles(order);
-  Task<> missed = Race(fleet_.host, ThrowOnceMissed(fleet_, *fleet_.roster.Find(order.source())),
-                       ThrowOnceMissed(fleet_, *order.destination));
-  if (order.patience == 0) return missed;
+  // Where another worker could take its place, one that is probably gone is not waited for.
+  const auto watch = [&](const Member& worker, bool has_rivals) {
+    if (!has_rivals || order.timeout == 0) return ThrowOnceMissed(fleet_, worker);
+    return Race(fleet_.host, ThrowOnceMissed(fleet_, worker),
+                ThrowOnceProbablyGone(fleet_, worker));
+  };
+  const Member& source = *fleet_.membership.Find(order.source());
+  Task<> missed = Race(fleet_.host, watch(source, order.request.sources_size() > 1),
+                       watch(*order.destination, /*has_rivals=*/true));
+  if (order.timeout == 0) return missed;
   return Race(fleet_.host, ThrowIfOutrun(order), std::move(missed));
 }
 
 Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency urgency,
-                            std::function<const Member*()> choose, CopyBatch* batch, int patience,
+                            std::function<const Member*()> choose, CopyBatch* batch, int timeout,
                             bool is_retry) {
-  Roster& roster = fleet_.roster;
+  Membership& membership = fleet_.membership;
   const auto is_away = [&](WorkerId source) {
-    return roster.Find(source) == nullptr || !fleet_.IsAtHand(*roster.Find(source));
+    return membership.Find(source) == nullptr || !fleet_.IsAtHand(*membership.Find(source));
   };
   std::erase_if(sources, is_away);
   if (sources.empty()) co_return false;
   std::ranges::sort(sources, {}, [&](WorkerId source) {
-    return std::pair(!roster.IsLive(source) || IsProbablyGone(roster, *roster.Find(source)),
-                     sending_[source].load);
+    return std::pair(
+        !membership.IsLive(source) || IsProbablyGone(membership, *membership.Find(source)),
+        sending_[source].load);
   });
-  sending_[sources.front()].limit = SendsAtOnce(*roster.Find(sources.front()), urgency);
+  sending_[sources.front()].limit = SendsAtOnce(*membership.Find(sources.front()), urgency);
   auto order = std::make_unique<Order>();
   order->bytes = cargo.bytes;
   order->urgency = urgency;
-  order->patience = patience;
+  order->timeout = timeout;
   if (batch != nullptr) order->speeds = batch->speeds_;
   Passage& out = order->passages.emplace_back(sending_[sources.front()]);
   co_await out.Enter(urgency, is_retry);
@@ -313,12 +359,12 @@ Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency 
   }
 
   pb::CopyBlob& request = order->request;
-  request.set_slack_ms(TimeForStalls(fleet_) / 2ms);
+  request.set_slack_ms(TimeForStalls(fleet_) / 2 / 1ms);
   request.set_yields(is_spare && fleet_.is_for_job);
   *request.mutable_blob() = cargo.blobs.front();
   request.mutable_more()->Add(cargo.blobs.begin() + 1, cargo.blobs.end());
   for (const WorkerId source : sources) {
-    if (!is_away(source)) *request.add_sources() = roster.Find(source)->peer();
+    if (!is_away(source)) *request.add_sources() = membership.Find(source)->peer();
   }
   const Member* const destination = request.sources().empty() ? nullptr : choose();
   if (destination == nullptr) co_return false;
@@ -329,12 +375,12 @@ Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency 
   Passage& in = order->passages.emplace_back(receiving_[destination->id()]);
   const Instant slow_until = receiving_[destination->id()].slow_until;
   co_await in.Enter(urgency);
-  if (patience > 0 && receiving_[destination->id()].slow_until != slow_until) co_return false;
+  if (timeout > 0 && receiving_[destination->id()].slow_until != slow_until) co_return false;
   if (!fleet_.IsAtHand(*destination) || !HasRoom(*destination, cargo, urgency)) co_return false;
   if (batch != nullptr && batch->called_off()) co_return false;
 
   order->destination = destination;
-  roster.disks().Charge(destination->id(), cargo.bytes);
+  membership.disks().Charge(destination->id(), cargo.bytes);
   co_return co_await Begin(std::move(order), KeyOf(cargo), batch);
 }
 
@@ -349,7 +395,7 @@ Task<bool> Copier::Begin(std::unique_ptr<Order> order, CargoKey key, CopyBatch* 
   const auto copy = ongoing_[key] = std::make_shared<Ongoing>();
   copy->destination = order->destination;
   copy->incarnation = order->destination->heartbeat.incarnation();
-  copy->may_dawdle = order->patience == 0;
+  copy->may_dawdle = order->timeout == 0;
   const Priority priority =
       order->urgency <= Urgency::kLastCopy ? Priority::kInteractive : fleet_.host.priority();
   carriers_.Spawn(AtPriority(fleet_.host, priority, CarryOn(std::move(order), copy)));
@@ -357,17 +403,17 @@ Task<bool> Copier::Begin(std::unique_ptr<Order> order, CargoKey key, CopyBatch* 
 }
 
 Task<bool> Copier::Carry(std::unique_ptr<Order> order) {
-  Roster& roster = fleet_.roster;
+  Membership& membership = fleet_.membership;
   const Member& destination = *order->destination;
   const Counted counted(under_way_[order->urgency]);
   const Instant began = fleet_.host.Now();
   const Result<> copied = co_await Try(Race(
       fleet_.host,
-      Ask(fleet_.rpc, destination.peer(), order->request, kDefaultPatience + TimeForStalls(fleet_)),
+      Ask(fleet_.rpc, destination.peer(), order->request, kDefaultTimeout + TimeForStalls(fleet_)),
       ThrowIfItStalls(*order)));
   order->passages.clear();
-  if (copied.Is(ErrorKind::kExhausted)) roster.disks().NoteFull(destination.id());
-  if (copied.Is(ErrorKind::kUnavailable)) roster.Doubt(destination.id());
+  if (copied.Is(ErrorKind::kExhausted)) membership.disks().NoteFull(destination.id());
+  if (copied.Is(ErrorKind::kUnavailable)) membership.Doubt(destination.id());
   if (!copied.ok()) co_return false;
   bytes_copied_ += order->bytes;
   time_taken_ += fleet_.host.Now() - began;
@@ -403,31 +449,33 @@ const Member* Copier::EarlierDestination(Cargo cargo, std::span<const WorkerId> 
   const Member& destination = *copy.destination;
   const bool may_be_late = hurries && copy.may_dawdle && !copy.ended_at;
   const bool counts = destination.takes_work() && !destination.disk_fails() &&
-                      !HasMachine(LocationsOf(fleet_.roster, apart), LocationOf(destination));
+                      !HasMachine(LocationsOf(fleet_.membership, apart), LocationOf(destination));
   return counts && !may_be_late ? &destination : nullptr;
 }
 
 Task<std::optional<WorkerId>> Copier::Copy(Cargo cargo, std::vector<WorkerId> sources,
                                            std::vector<WorkerId> apart, Urgency urgency,
                                            size_t set_size, CopyBatch* batch) {
-  const size_t machines = fleet_.roster.MachinesUsable();
+  const size_t machines = fleet_.membership.MachinesUsable();
   for (std::set<WorkerId> tried; tried.size() < kTriesMax;) {
     const Member* destination = nullptr;
     const auto choose = [&] {
-      return destination = ChooseDestination(cargo, apart, tried, urgency, set_size);
+      return destination = batch != nullptr && batch->scatters_
+                               ? ChooseFreeLink(cargo, apart, tried, urgency)
+                               : ChooseDestination(cargo, apart, tried, urgency, set_size);
     };
     // The last that could take it is given all the time that it needs.
     const bool has_rivals =
         tried.size() + 1 < kTriesMax && tried.size() + apart.size() + 1 < machines;
     const bool hurries =
         urgency == Urgency::kCommit || (urgency <= Urgency::kDataset && batch != nullptr);
-    const int patience = hurries && has_rivals ? 1 << tried.size() : 0;
-    if (const Member* const earlier = EarlierDestination(cargo, apart, patience > 0)) {
+    const int timeout = hurries && has_rivals ? 1 << tried.size() : 0;
+    if (const Member* const earlier = EarlierDestination(cargo, apart, timeout > 0)) {
       if (co_await Await(KeyOf(cargo))) co_return earlier->id();
       tried.insert(earlier->id());
       continue;
     }
-    if (co_await Transfer(cargo, sources, urgency, choose, batch, patience, !tried.empty()))
+    if (co_await Transfer(cargo, sources, urgency, choose, batch, timeout, !tried.empty()))
       co_return destination->id();
     if (destination == nullptr) break;
     tried.insert(destination->id());

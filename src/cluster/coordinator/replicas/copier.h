@@ -16,7 +16,7 @@
 #include <vector>
 
 #include "cluster/coordinator/documents/fleet.h"
-#include "cluster/coordinator/membership/takers.h"
+#include "cluster/coordinator/membership/placement_candidates.h"
 #include "cluster/protocol/blobs.pb.h"
 #include "cluster/protocol/ids.h"
 #include "runtime/base/signal.h"
@@ -55,6 +55,10 @@ class CopyBatch {
 
   [[nodiscard]] bool called_off() const { return called_off_; }
 
+  // The copies leave the fixed sets of holders, and each goes to the emptiest worker whose link is
+  // free. So no two losses leave one machine with more last copies than it can send before a third.
+  void Scatter() { scatters_ = true; }
+
  private:
   friend class Copier;
 
@@ -75,6 +79,7 @@ class CopyBatch {
   std::function<bool()> is_outdated_;
   Rest rest_;
   bool called_off_ = false;
+  bool scatters_ = false;
   size_t under_way_ = 0;  // Of the copies that are awaited.
   std::shared_ptr<Speeds> speeds_ = std::make_shared<Speeds>();
 };
@@ -120,7 +125,11 @@ class Copier {
   // Forgets the copies that were handed on, and had been made by then. A survey finds those.
   void ForgetCopiesMadeBefore(Instant time);
 
-  void SetLargeJobsRunning(bool running);
+  // Beside large jobs the copies only trickle, but for spares that have fallen behind.
+  void SetLargeJobsRunning(bool running, bool spares_are_behind);
+
+  // Of datasets, by worker. See CopyBatch::Scatter.
+  void set_stored_bytes(std::map<WorkerId, uint64_t> bytes) { stored_bytes_ = std::move(bytes); }
 
   // Of segments that have no copy left. Copies leave room to rebuild them.
   void set_bytes_lost(uint64_t bytes) { bytes_lost_ = bytes; }
@@ -128,6 +137,7 @@ class Copier {
 
   // Whether a block's last copy is being copied, or any urgent one while losses pile up.
   [[nodiscard]] bool IsRescuing() const;
+  [[nodiscard]] bool MovesLastCopies() const;  // Of blocks.
 
   [[nodiscard]] uint64_t bytes_copied() const { return bytes_copied_; }
 
@@ -157,17 +167,20 @@ class Copier {
   };
   using CargoKey = std::pair<uint64_t, uint64_t>;
 
+  [[nodiscard]] bool AnyUnderWay(Urgency urgency) const;
   Task<> Pace();
   Task<> Paced(Task<> step);
   [[nodiscard]] bool HasRoom(const Member& worker, Cargo cargo, Urgency urgency) const;
   const Member* ChooseDestination(Cargo cargo, std::span<const WorkerId> apart,
                                   const std::set<WorkerId>& tried, Urgency urgency,
                                   size_t set_size);
+  const Member* ChooseFreeLink(Cargo cargo, std::span<const WorkerId> apart,
+                               const std::set<WorkerId>& tried, Urgency urgency);
 
   // `choose` is called when a source is free. It names the destination, or null for none. A copy
-  // that dawdles is given up after `patience` times the usual wait, or never if that is 0.
+  // that dawdles is given up after `timeout` times the usual wait, or never if that is 0.
   Task<bool> Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency urgency,
-                      std::function<const Member*()> choose, CopyBatch* batch, int patience = 0,
+                      std::function<const Member*()> choose, CopyBatch* batch, int timeout = 0,
                       bool is_retry = false);
   Task<bool> Begin(std::unique_ptr<Order> order, CargoKey key, CopyBatch* batch);
   Task<bool> Carry(std::unique_ptr<Order> order);
@@ -178,14 +191,16 @@ class Copier {
   Task<> ThrowIfItStalls(const Order& order);
   Task<> ThrowIfItDawdles(const Order& order);
   Task<> ThrowIfOutrun(const Order& order);
+  [[nodiscard]] bool AreManySlowBeside(WorkerId receiver) const;
 
   Fleet fleet_;
-  Takers takers_{fleet_.roster, fleet_.is_for_job};
+  PlacementCandidates candidates_{fleet_.membership, fleet_.is_for_job};
   Semaphore pacing_{1};
   size_t steps_ = 0;
   Gate repairs_beside_jobs_;
   Gate spares_beside_jobs_;              // A gate of their own, so that repairs cannot starve them.
-  std::optional<uint64_t> trickles_in_;  // The generation of the roster.
+  std::optional<uint64_t> trickles_in_;  // The generation of the membership.
+  std::map<WorkerId, uint64_t> stored_bytes_;
   std::unordered_map<WorkerId, Gate> sending_;  // By worker. So is the next.
   std::unordered_map<WorkerId, Gate> receiving_;
   std::map<Urgency, uint64_t> under_way_;

@@ -12,10 +12,10 @@ namespace {
 
 constexpr size_t kDisksTestedAtOnce = 256;
 
-Task<> ReceivePages(RpcClient& rpc, pb::Peer worker, pb::ListBlobs request, Duration patience,
+Task<> ReceivePages(RpcClient& rpc, pb::Peer worker, pb::ListBlobs request, Duration timeout,
                     pb::HeldBlobs& held) {
   request.set_in_pages(true);
-  RpcClient::Call call = co_await rpc.Open(std::move(worker), patience);
+  RpcClient::Call call = co_await rpc.Open(std::move(worker), timeout);
   co_await call->Send(request);
   for (bool more = true; more;) {
     pb::HeldBlobs page;
@@ -45,12 +45,12 @@ Task<> UntilNews(Fleet fleet, const Member& worker, uint64_t state) {
       throw Error(ErrorKind::kUnavailable, "{} has not passed a test of its disk", worker.name());
     }
     co_await fleet.host.Sleep(kPauseBeforeRetry);
-    fleet.roster.Doubt(worker.id());
+    fleet.membership.Doubt(worker.id());
   }
 }
 
 Task<> TestDiskOf(Fleet fleet, WorkerId id) {
-  const Member* const worker = fleet.roster.Find(id);
+  const Member* const worker = fleet.membership.Find(id);
   if (worker == nullptr) co_return;
   const uint64_t state = StateOf(worker->heartbeat);
   if (!SeemsAsBefore(*worker, state)) co_return;
@@ -60,17 +60,17 @@ Task<> TestDiskOf(Fleet fleet, WorkerId id) {
 }  // namespace
 
 Task<> ThrowOnceMissed(Fleet fleet, const Member& member) {
-  while (member.live || (fleet.ViewOf(member).stalls && !fleet.roster.AnyLeaves())) {
+  while (member.live || (fleet.ViewOf(member).stalls && !fleet.membership.AnyLeaves())) {
     co_await fleet.host.Sleep(kPauseBeforeRetry);
   }
   throw Error(ErrorKind::kUnavailable, "{} has fallen silent", member.name());
 }
 
 Task<pb::HeldBlobs> ListBlobsOn(Fleet fleet, const Member& member, pb::ListBlobs request,
-                                Duration patience) {
+                                Duration timeout) {
   pb::HeldBlobs held;
   co_await Race(fleet.host,
-                ReceivePages(fleet.rpc, member.peer(), std::move(request), patience, held),
+                ReceivePages(fleet.rpc, member.peer(), std::move(request), timeout, held),
                 ThrowOnceMissed(fleet, member));
   co_return held;
 }

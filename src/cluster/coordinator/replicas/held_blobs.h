@@ -16,12 +16,13 @@ inline bool MayAnswer(const Member& member) { return member.live || member.stall
 // first has the others asked.
 Task<> ThrowOnceMissed(Fleet fleet, const Member& member);
 
-// Throws kUnavailable if the worker is missed, or takes longer than `patience` for one page.
+// Throws kUnavailable if the worker is missed, or takes longer than `timeout` for one page.
 Task<pb::HeldBlobs> ListBlobsOn(Fleet fleet, const Member& member, pb::ListBlobs request,
-                                Duration patience);
+                                Duration timeout);
 
-// Returns once each worker has passed a new test of its disk, or the roster knows why not: it is
-// silent or in another state, or its disk fails or hangs. Throws kUnavailable after kDiskProofMax.
+// Returns once each worker has passed a new test of its disk, or the membership knows why not: it
+// is silent or in another state, or its disk fails or hangs. Throws kUnavailable after
+// kDiskProofMax.
 Task<> TestDisks(Fleet fleet, std::vector<WorkerId> workers);
 
 }  // namespace eshuf

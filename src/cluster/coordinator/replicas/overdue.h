@@ -10,21 +10,24 @@
 namespace eshuf {
 
 // Within kRestartMax, and neither drained nor in maintenance.
-bool HasJustFallenSilent(const Roster& roster, const Member& worker);
+bool HasJustFallenSilent(const Membership& membership, const Member& worker);
 
 // Whether the worker's heartbeat is overdue while it drains, or while others are leaving or have
 // just fallen silent. The next machine may then go before this one has been missed.
-bool IsProbablyGone(const Roster& roster, const Member& worker);
+bool IsProbablyGone(const Membership& membership, const Member& worker);
 
-// Whether one machine has fallen silent after another, which went only just before or is among the
-// `listed`. Machines that restart together do not count, and nor do those in maintenance.
-bool LossesPileUp(const Roster& roster, const std::vector<WorkerId>& listed = {});
+// Whether one machine is silent or overdue after another, which went only just before or is among
+// the `listed`. Machines that restart together do not count, and nor do those in maintenance.
+bool LossesPileUp(const Membership& membership, const std::vector<WorkerId>& listed = {});
+
+// Whether they also are many for the size of the cluster.
+bool LossesNeedAllLinks(const Membership& membership, const std::vector<WorkerId>& listed);
 
 // To race with a question to the worker.
 Task<> ThrowOnceProbablyGone(Fleet fleet, const Member& worker);
 
 // As ListBlobsOn, but also throws kUnavailable once the worker is probably gone.
 Task<pb::HeldBlobs> ListBlobsUnlessGone(Fleet fleet, const Member& worker, pb::ListBlobs request,
-                                        Duration patience);
+                                        Duration timeout);
 
 }  // namespace eshuf

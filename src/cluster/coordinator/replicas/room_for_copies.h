@@ -8,17 +8,17 @@
 #include <span>
 #include <string_view>
 
-#include "cluster/coordinator/membership/roster.h"
-#include "cluster/coordinator/membership/takers.h"
+#include "cluster/coordinator/membership/membership.h"
+#include "cluster/coordinator/membership/placement_candidates.h"
 #include "cluster/protocol/limits.h"
 
 namespace eshuf {
 
 // Of those that can be written to.
-inline uint32_t MachinesWithRoom(const Roster& roster, uint64_t bytes, DiskUse use) {
+inline uint32_t MachinesWithRoom(const Membership& membership, uint64_t bytes, DiskUse use) {
   std::set<std::string_view> with_room;
-  for (const Member* worker : roster.Usable()) {
-    if (!worker->disk_fails() && roster.disks().HasRoom(worker->id(), bytes, use))
+  for (const Member* worker : membership.Usable()) {
+    if (!worker->disk_fails() && membership.disks().HasRoom(worker->id(), bytes, use))
       with_room.insert(worker->machine());
   }
   return with_room.size();
@@ -27,12 +27,13 @@ inline uint32_t MachinesWithRoom(const Roster& roster, uint64_t bytes, DiskUse u
 // The racks whose disks can be written, each with whether it has room for a further block.
 using RoomByRack = std::map<uint64_t, bool>;
 
-inline RoomByRack RoomInRacks(const Roster& roster) {
+inline RoomByRack RoomInRacks(const Membership& membership) {
   RoomByRack racks;
-  for (const Member* worker : roster.Usable()) {
+  for (const Member* worker : membership.Usable()) {
     if (worker->disk_fails()) continue;
     const uint64_t bytes = WorkerMemory{worker->heartbeat.memory_bytes()}.BlockBytes();
-    racks[LocationOf(*worker).rack] |= roster.disks().HasRoom(worker->id(), bytes, DiskUse::kStore);
+    racks[LocationOf(*worker).rack] |=
+        membership.disks().HasRoom(worker->id(), bytes, DiskUse::kStore);
   }
   return racks;
 }
@@ -48,8 +49,10 @@ inline size_t CopiesApart(std::span<const Location> holders, const RoomByRack& r
 }
 
 // Whether the machines that are heard would do for that many copies, but for their full disks.
-inline bool LacksRoomForCopies(const Roster& roster, uint32_t copies, uint64_t bytes, DiskUse use) {
-  return roster.HearsMost() && MachinesWithRoom(roster, bytes, use) < roster.CopiesWritable(copies);
+inline bool LacksRoomForCopies(const Membership& membership, uint32_t copies, uint64_t bytes,
+                               DiskUse use) {
+  return membership.HearsMost() &&
+         MachinesWithRoom(membership, bytes, use) < membership.CopiesWritable(copies);
 }
 
 }  // namespace eshuf

@@ -8,7 +8,7 @@
 #include <unordered_map>
 
 #include "cluster/coordinator/membership/absence_timing.h"
-#include "cluster/coordinator/membership/takers.h"
+#include "cluster/coordinator/membership/placement_candidates.h"
 #include "cluster/coordinator/replicas/held_blobs.h"
 #include "cluster/coordinator/replicas/overdue.h"
 #include "cluster/coordinator/replicas/room_for_copies.h"
@@ -19,7 +19,6 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kPatienceOfAJob = 1s;
 constexpr size_t kMarksAtOnce = 2048;
 
 // A worker reads the end of each blob, which takes seconds if it has many. So more workers are then
@@ -35,13 +34,13 @@ bool IsSound(const Member& member) { return member.live && !member.disk_fails();
 
 // Returns whether all listed holders that answer have their copies.
 Task<bool> Count(Fleet fleet, const Survey& survey, Redundancy& found) {
-  const Roster& roster = fleet.roster;
+  const Membership& membership = fleet.membership;
   std::unordered_map<WorkerId, uint64_t> machine_of;
   std::set<WorkerId> silent;
-  if (roster.MachinesWritable() < roster.MachinesInAll()) {
-    for (const auto& [name, member] : roster.ByName()) {
+  if (membership.MachinesWritable() < membership.MachinesInAll()) {
+    for (const auto& [name, member] : membership.ByName()) {
       machine_of[member->id()] = LocationOf(*member).machine;
-      const bool hangs = member->disk_fails() && member->reach == Reach::kMute;
+      const bool hangs = member->disk_fails() && member->reach == Reach::kNoBlobReport;
       if ((!member->live || hangs || member->FailedItsTest()) && !member->drains())
         silent.insert(member->id());
     }
@@ -56,7 +55,7 @@ Task<bool> Count(Fleet fleet, const Survey& survey, Redundancy& found) {
     for (const WorkerId id : copies.good) machines.erase(machine_of[id]);
     return machines.size();
   };
-  const RoomByRack racks = RoomInRacks(roster);
+  const RoomByRack racks = RoomInRacks(membership);
   bool as_listed = true;
   co_await survey.ForEachGroup(fleet.host, [&](const BlobGroup& group, const Copies& copies) {
     const pb::Blob& blob = group.blob;
@@ -151,16 +150,16 @@ const Survey::Worker& Survey::WorkerOf(WorkerId id) const {
   return found == workers_.end() ? kUnknown : found->second;
 }
 
-bool Survey::CouldMissADocument(const Roster& roster, uint32_t copies) const {
+bool Survey::CouldMissADocument(const Membership& membership, uint32_t copies) const {
   std::set<std::string_view> seen;
-  for (const Member* member : roster.Usable()) seen.insert(member->machine());
-  for (const auto& [id, member] : roster.members()) {
+  for (const Member* member : membership.Usable()) seen.insert(member->machine());
+  for (const auto& [id, member] : membership.members()) {
     const bool is_silent = workers_.contains(id) ? WorkerOf(id).silence > 0s : !member.live;
-    const bool hides = (is_silent && roster.Silence(id) < kAbsenceMax) ||
+    const bool hides = (is_silent && membership.Silence(id) < kAbsenceMax) ||
                        !WorkerOf(id).unreadable.empty() || WorkerOf(id).folder_unreadable;
     if (hides) seen.erase(member.machine());
   }
-  return seen.size() + std::min(copies, (roster.Machines() + 1) / 2) <= roster.Machines();
+  return seen.size() + std::min(copies, (membership.Machines() + 1) / 2) <= membership.Machines();
 }
 
 Task<Survey> Survey::Begin(Host& host, BlobList blobs, SurveyScope scope, Duration grace) {
@@ -191,38 +190,38 @@ Task<Survey> Survey::From(Host& host, BlobList blobs, SurveyScope scope,
 }
 
 Task<Survey> Survey::Take(Fleet fleet, BlobList blobs, SurveyScope scope) {
-  co_await fleet.roster.Settled();
+  co_await fleet.membership.Settled();
   scope.skips_overdue |= scope.omits_overdue;
   Survey survey = co_await Begin(fleet.host, std::move(blobs), std::move(scope), kHealingGrace);
   std::set<WorkerId> workers(survey.shown_.listed().begin(), survey.shown_.listed().end());
   workers.insert(survey.scope_.others.begin(), survey.scope_.others.end());
-  co_await survey.AskAll(fleet, std::exchange(workers, {}), kSurveyStepPatience);
-  for (const auto& [id, member] : fleet.roster.members()) {
+  co_await survey.AskAll(fleet, std::exchange(workers, {}), kCallTimeout);
+  for (const auto& [id, member] : fleet.membership.members()) {
     if (MayAnswer(member) && (!survey.workers_.contains(id) || survey.overdue_.contains(id))) {
       workers.insert(id);
     }
   }
   survey.scope_.skips_overdue = survey.scope_.omits_overdue;
   if (!workers.empty() && (survey.scope_.everyone || !co_await survey.shown_.HasAll(fleet.host))) {
-    co_await survey.AskAll(fleet, std::move(workers), kSurveyStepPatience);
+    co_await survey.AskAll(fleet, std::move(workers), kCallTimeout);
   }
   co_await survey.Finish(fleet.host);
   const auto& listed = survey.shown_.listed();
   survey.scope_.counts.losses_pile_up = survey.scope_.document_counts.losses_pile_up =
-      LossesPileUp(fleet.roster, {listed.begin(), listed.end()});
+      LossesPileUp(fleet.membership, {listed.begin(), listed.end()});
   co_return survey;
 }
 
 Task<Survey> Survey::Recall(Fleet fleet, BlobList blobs, WorkerTest has_shown,
-                            Duration more_patience) {
-  Roster& roster = fleet.roster;
-  co_await roster.Settled();
+                            Duration extra_timeout) {
+  Membership& membership = fleet.membership;
+  co_await membership.Settled();
   SurveyScope scope{.draining_count = true};
   Survey survey = co_await Begin(fleet.host, std::move(blobs), std::move(scope), 0s);
   survey.workers_.reserve(survey.shown_.listed().size());
   std::set<WorkerId> in_doubt;
   for (const WorkerId id : survey.shown_.listed()) {
-    const Member* const member = roster.Find(id);
+    const Member* const member = membership.Find(id);
     if (member == nullptr || member->replaced) continue;
     if (IsSound(*member) && member->reach == Reach::kAnswers && has_shown(*member)) {
       survey.workers_[id] = {.word = Worker::kTrusted, .location = LocationOf(*member)};
@@ -230,30 +229,30 @@ Task<Survey> Survey::Recall(Fleet fleet, BlobList blobs, WorkerTest has_shown,
       in_doubt.insert(id);
     }
   }
-  co_await survey.AskAll(fleet, in_doubt, kPatienceOfAJob + more_patience);
+  co_await survey.AskAll(fleet, in_doubt, kPingTimeout + extra_timeout);
   co_await survey.Finish(fleet.host);
   // One that is merely busy must not cause more copies to be made.
   for (const WorkerId id : in_doubt) {
-    const Member& member = *roster.Find(id);
+    const Member& member = *membership.Find(id);
     Worker& worker = survey.workers_.at(id);
     if (IsSound(member) && !member.was_shaken && worker.word == Worker::kSilent &&
-        worker.silence < kSurveyStepPatience) {
+        worker.silence < kCallTimeout) {
       worker.word = Worker::kTrusted;
     }
   }
   co_return survey;
 }
 
-Task<> Survey::AskAll(Fleet fleet, std::set<WorkerId> workers, Duration patience) {
+Task<> Survey::AskAll(Fleet fleet, std::set<WorkerId> workers, Duration timeout) {
   auto next = workers.begin();
   const size_t at_once = AskedAtOnce(shown_.blobs().size(), shown_.listed().size());
   co_await ForEach(fleet.host, workers.size(), at_once,
-                   [&](size_t) { return Ask(fleet, *next++, patience); });
+                   [&](size_t) { return Ask(fleet, *next++, timeout); });
 }
 
-Task<> Survey::Ask(Fleet fleet, WorkerId id, Duration patience) {
-  Roster& roster = fleet.roster;
-  const Member* const member = roster.Find(id);
+Task<> Survey::Ask(Fleet fleet, WorkerId id, Duration timeout) {
+  Membership& membership = fleet.membership;
+  const Member* const member = membership.Find(id);
   Answer answer{.worker = id,
                 .location = member == nullptr ? Location{id, id} : LocationOf(*member)};
   if (member != nullptr && (member->live || fleet.ViewOf(*member).stalls)) {
@@ -262,29 +261,28 @@ Task<> Survey::Ask(Fleet fleet, WorkerId id, Duration patience) {
     request.set_permit(scope_.permit);
     request.set_as_marks(true);
     const auto list = scope_.skips_overdue ? ListBlobsUnlessGone : ListBlobsOn;
-    auto held = co_await Try(list(fleet, *member, request, patience + fleet.slack()));
-    if (!held.ok() && scope_.skips_overdue && IsProbablyGone(roster, *member)) {
+    auto held = co_await Try(list(fleet, *member, request, timeout + fleet.slack()));
+    if (!held.ok() && scope_.skips_overdue && IsProbablyGone(membership, *member)) {
       overdue_.insert(id);
     } else {
-      roster.NoteAnswer(id, held.ok());
+      membership.NoteAnswer(id, held.ok());
     }
     asked_in_vain_ |= !held.ok();
-    answer.is_heard = MayAnswer(*member) && !IsProbablyGone(roster, *member);
+    answer.is_heard = MayAnswer(*member) && !IsProbablyGone(membership, *member);
     if (held.ok()) {
       fingerprint_ += FingerprintOf(*member, held.value().name_sum());
       answer.held = std::move(held.value());
       answer.disk_failed = member->FailedItsTest();
     }
   }
-  answer.silence = roster.Silence(id) - (grace_ > 0s ? roster.slack() : 0s);
-  answer.is_draining = roster.Drains(id);
-  answer.is_maintained = grace_ > 0s && roster.IsInMaintenance(id) && !roster.IsLive(id);
+  answer.silence = membership.Silence(id) - (grace_ > 0s ? membership.slack() : 0s);
+  answer.is_draining = membership.Drains(id);
+  answer.is_maintained = grace_ > 0s && membership.IsInMaintenance(id) && !membership.IsLive(id);
   std::vector<uint64_t> strays = co_await Note(fleet.host, std::move(answer));
-  if (!strays.empty()) co_await NameStrays(fleet, id, std::move(strays), patience);
+  if (!strays.empty()) co_await NameStrays(fleet, id, std::move(strays), timeout);
 }
 
-Task<> Survey::NameStrays(Fleet fleet, WorkerId id, std::vector<uint64_t> marks,
-                          Duration patience) {
+Task<> Survey::NameStrays(Fleet fleet, WorkerId id, std::vector<uint64_t> marks, Duration timeout) {
   if (scope_.strays_named_max == 0) {
     names_all_strays_ = false;
     co_return;
@@ -300,7 +298,7 @@ Task<> Survey::NameStrays(Fleet fleet, WorkerId id, std::vector<uint64_t> marks,
   } else {
     turn = co_await naming_all_->Acquire();
   }
-  auto held = co_await Try(ListBlobsOn(fleet, *fleet.roster.Find(id), request, patience));
+  auto held = co_await Try(ListBlobsOn(fleet, *fleet.membership.Find(id), request, timeout));
   all_answered_ &= held.ok();
   names_all_strays_ &= held.ok();
   if (!held.ok()) co_return;
@@ -369,8 +367,10 @@ Task<std::vector<uint64_t>> Survey::Note(Host& host, WorkerId worker, pb::HeldBl
   co_return unnamed;
 }
 
-WorkerTest HasShown(const Roster& roster, const pb::Blob& document) {
-  return [shown = roster.ShownAt(document)](const Member& one) { return one.steady_since < shown; };
+WorkerTest HasShown(const Membership& membership, const pb::Blob& document) {
+  return [shown = membership.ShownAt(document)](const Member& one) {
+    return one.steady_since < shown;
+  };
 }
 
 uint64_t Redundancy::BytesMissing(size_t copies) const {
@@ -381,10 +381,10 @@ uint64_t Redundancy::BytesMissing(size_t copies) const {
 
 Task<Redundancy> RedundancyOf(Fleet fleet, const pb::Blob& document, BlobList blobs) {
   const Instant began = fleet.host.Now();
-  const Survey survey = co_await Survey::Recall(fleet, blobs, HasShown(fleet.roster, document));
+  const Survey survey = co_await Survey::Recall(fleet, blobs, HasShown(fleet.membership, document));
   Redundancy fewest;
   const bool as_listed = co_await Count(fleet, survey, fewest);
-  if (as_listed && !survey.asked_in_vain()) fleet.roster.NoteShown(document, began);
+  if (as_listed && !survey.asked_in_vain()) fleet.membership.NoteShown(document, began);
   co_return fewest;
 }
 

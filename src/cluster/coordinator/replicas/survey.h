@@ -48,7 +48,7 @@ uint64_t FingerprintOf(const Member& worker, uint64_t name_sum);
 using WorkerTest = std::function<bool(const Member&)>;
 
 // Whether a worker has shown the blobs that this document lists for it. See RedundancyOf.
-WorkerTest HasShown(const Roster& roster, const pb::Blob& document);
+WorkerTest HasShown(const Membership& membership, const pb::Blob& document);
 
 // Of blobs that have one owner. It never changes once it is taken, so any thread may read it.
 class Survey {
@@ -75,9 +75,9 @@ class Survey {
 
   // Cheap enough for every job and load. A live holder is not asked if it `has_shown` its copies
   // since it last changed its state. Draining workers count. The others have a second for each step
-  // of their answers, and `more_patience`.
+  // of their answers, and `extra_timeout`.
   static Task<Survey> Recall(Fleet fleet, BlobList blobs, WorkerTest has_shown,
-                             Duration more_patience = {});
+                             Duration extra_timeout = {});
 
   // `blob` is one of those surveyed, with the holders that it listed then, or that of a group.
   [[nodiscard]] Copies Of(const pb::Blob& blob) const;
@@ -108,7 +108,7 @@ class Survey {
 
   // Whether so many machines are silent, failing or unknown that they may have all of a document.
   // One is on as many machines as are asked for, or else on half of them at least.
-  [[nodiscard]] bool CouldMissADocument(const Roster& roster, uint32_t copies) const;
+  [[nodiscard]] bool CouldMissADocument(const Membership& membership, uint32_t copies) const;
 
   [[nodiscard]] const std::vector<WorkerId>& holders() const { return holders_; }  // Of any blob.
   [[nodiscard]] bool all_answered() const { return all_answered_; }    // And could read all.
@@ -145,9 +145,9 @@ class Survey {
   };
 
   static Task<Survey> Begin(Host& host, BlobList blobs, SurveyScope scope, Duration grace);
-  Task<> AskAll(Fleet fleet, std::set<WorkerId> workers, Duration patience);
-  Task<> Ask(Fleet fleet, WorkerId id, Duration patience);
-  Task<> NameStrays(Fleet fleet, WorkerId id, std::vector<uint64_t> marks, Duration patience);
+  Task<> AskAll(Fleet fleet, std::set<WorkerId> workers, Duration timeout);
+  Task<> Ask(Fleet fleet, WorkerId id, Duration timeout);
+  Task<> NameStrays(Fleet fleet, WorkerId id, std::vector<uint64_t> marks, Duration timeout);
   Task<std::vector<uint64_t>> Note(Host& host, Answer answer);
   Task<std::vector<uint64_t>> Note(Host& host, WorkerId worker, pb::HeldBlobs held);
   Task<> Finish(Host& host);

@@ -13,7 +13,6 @@ namespace eshuf {
 namespace {
 
 constexpr const char* kFile = "forced-starts";
-constexpr Duration kRetryPause = 200ms;
 
 Task<> CloseTeamsOnce(Catalog& catalog, uint64_t start) {
   const std::string key = keys::Of(keys::kForcedStarts, start);
@@ -40,7 +39,7 @@ Task<> ForcedStartWatch::Load() {
 }
 
 Task<> ForcedStartWatch::Run() {
-  return Repeat(coordinator_->host, "teams_not_closed", kRetryPause,
+  return Repeat(coordinator_->host, "teams_not_closed", kPauseBeforeRetry,
                 [this] { return CloseTeams(); });
 }
 

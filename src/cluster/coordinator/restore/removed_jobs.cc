@@ -19,7 +19,6 @@ constexpr size_t kAskedAtOnce = 128;
 constexpr size_t kRemovedAtOnce = 32;
 constexpr size_t kRemovedInARound = 500;  // So that a step of a restore ends in its time.
 constexpr size_t kIdsInAMessage = 8192;
-constexpr Duration kPatience = 2s;
 
 static_assert(kIdsInAMessage % 2 == 0);  // No range is cut in two.
 
@@ -30,10 +29,10 @@ struct Contact {
   std::string machine;
 };
 
-Task<std::vector<Contact>> LiveWorkers(Roster& roster) {
-  co_await roster.Settled();
+Task<std::vector<Contact>> LiveWorkers(Membership& membership) {
+  co_await membership.Settled();
   std::vector<Contact> live;
-  for (const auto& [id, member] : roster.members()) {
+  for (const auto& [id, member] : membership.members()) {
     if (!member.live) continue;
     live.push_back({id, member.heartbeat.incarnation(), member.peer(), member.machine()});
   }
@@ -59,7 +58,7 @@ Task<> ExchangeWith(RpcClient& rpc, const Contact& worker, Exchange& exchange) {
     const std::span<const uint64_t> page = PageAt(exchange.live, at);
     pb::WhichAreFinished asked;
     asked.mutable_owners()->Assign(page.begin(), page.end());
-    auto finished = co_await Try(rpc.Ask<pb::WhichAreFinished>(worker.peer, asked, kPatience));
+    auto finished = co_await Try(rpc.Ask<pb::WhichAreFinished>(worker.peer, asked, kLookupTimeout));
     if (!finished.ok()) co_return;
     for (const uint64_t id : finished.value().owners()) exchange.revived[id].push_back(&worker);
   }
@@ -67,7 +66,7 @@ Task<> ExchangeWith(RpcClient& rpc, const Contact& worker, Exchange& exchange) {
     const std::span<const uint64_t> page = PageAt(exchange.finished_bounds, at);
     pb::FinishedOwners told;
     told.mutable_bounds()->Assign(page.begin(), page.end());
-    if (!(co_await Try(rpc.Ask<pb::Empty>(worker.peer, told, kPatience))).ok()) co_return;
+    if (!(co_await Try(rpc.Ask<pb::Empty>(worker.peer, told, kLookupTimeout))).ok()) co_return;
   }
   exchange.answered.insert(worker.id);
 }
@@ -127,7 +126,7 @@ Task<> DropDoubtful(CoordinatorContext& coordinator, Exchange& exchange) {
   for (const auto& [id, workers] : claimed) {
     std::set<std::string_view> machines;
     for (const Contact* worker : workers) machines.insert(worker->machine);
-    if (2 * machines.size() > coordinator.fleet.roster.MachinesInAll()) continue;
+    if (2 * machines.size() > coordinator.fleet.membership.MachinesInAll()) continue;
     if (restored && co_await catalog.owners.IsRestored(OwnerId(id))) continue;
     for (const Contact* worker : workers) exchange.answered.erase(worker->id);
     exchange.revived.erase(id);
@@ -135,7 +134,7 @@ Task<> DropDoubtful(CoordinatorContext& coordinator, Exchange& exchange) {
 }
 
 Task<> Tell(const Fleet& fleet, Exchange& exchange) {
-  const std::vector<Contact> workers = co_await LiveWorkers(fleet.roster);
+  const std::vector<Contact> workers = co_await LiveWorkers(fleet.membership);
   co_await ExchangeWithAll(fleet, workers, exchange);
 }
 
@@ -144,14 +143,14 @@ Task<> Tell(const Fleet& fleet, Exchange& exchange) {
 Task<> TellOfRemoval(CoordinatorContext& coordinator, JobId job) {
   Exchange exchange{.finished_bounds = {job, job + 1}};
   (void)co_await Try(
-      Within(coordinator.host, kPatience, "the workers", Tell(coordinator.fleet, exchange)));
+      Within(coordinator.host, kLookupTimeout, "the workers", Tell(coordinator.fleet, exchange)));
 }
 
 Task<std::set<JobId>> FindRevivedJobs(CoordinatorContext& coordinator) {
   Catalog& catalog = coordinator.catalog;
   const Census census = co_await catalog.owners.TakeCensus();
   Exchange exchange{.live = {census.live().begin(), census.live().end()}};
-  const std::vector<Contact> workers = co_await LiveWorkers(coordinator.fleet.roster);
+  const std::vector<Contact> workers = co_await LiveWorkers(coordinator.fleet.membership);
   co_await ExchangeWithAll(coordinator.fleet, workers, exchange);
   std::set<JobId> revived;
   for (const MetaEntry& entry :
@@ -171,7 +170,7 @@ Task<> RemovedJobs::CatchUp(CoordinatorContext& coordinator) {
   Catalog& catalog = coordinator.catalog;
   const std::optional<MetaEntry> freed = co_await catalog.meta.Get(keys::Of(keys::kFreed));
   const int64_t revision = freed ? freed->revision : 0;
-  std::vector<Contact> behind = co_await LiveWorkers(coordinator.fleet.roster);
+  std::vector<Contact> behind = co_await LiveWorkers(coordinator.fleet.membership);
   std::erase_if(behind, [&](const Contact& worker) {
     return told_[worker.id] == std::pair(worker.incarnation, revision);
   });

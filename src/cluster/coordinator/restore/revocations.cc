@@ -19,8 +19,6 @@ namespace eshuf {
 namespace {
 
 constexpr size_t kAskedAtOnce = 128;
-constexpr Duration kPatience = 2s;
-constexpr Duration kPeriod = 5s;
 
 // For each worker, its incarnation and the sum of a list that it has all of.
 using Told = std::map<WorkerId, std::pair<uint64_t, uint64_t>>;
@@ -66,12 +64,12 @@ Task<> Tell(CoordinatorContext& coordinator, const Member& worker, std::set<std:
   if (const auto last = told.find(worker.id()); last != told.end() && last->second == state)
     co_return;
   const pb::RevokedSums question;
-  auto theirs = co_await Try(rpc.Ask<pb::RevokedSums>(worker.peer(), question, kPatience));
+  auto theirs = co_await Try(rpc.Ask<pb::RevokedSums>(worker.peer(), question, kLookupTimeout));
   if (!theirs.ok()) co_return;
   for (HashRange& range : RangesThatDiffer(ours, theirs.value())) {
     while (range.after != range.last) {
       const pb::RevokedTokens page = FirstPage(table.revoked(), range);
-      auto others = co_await Try(rpc.Ask<pb::RevokedTokens>(worker.peer(), page, kPatience));
+      auto others = co_await Try(rpc.Ask<pb::RevokedTokens>(worker.peer(), page, kLookupTimeout));
       if (!others.ok()) co_return;
       news.merge(SplitTokenHashes(others.value().hashes()));
       range.after = others.value().last();
@@ -92,9 +90,9 @@ Task<> Learn(CoordinatorContext& coordinator, std::set<std::string> news) {
 
 // Of the list as the TokenTable has it.
 Task<> Exchange(CoordinatorContext& coordinator, Told& told) {
-  co_await coordinator.fleet.roster.Settled();
+  co_await coordinator.fleet.membership.Settled();
   std::vector<const Member*> live;
-  for (const auto& [id, member] : coordinator.fleet.roster.members()) {
+  for (const auto& [id, member] : coordinator.fleet.membership.members()) {
     if (member.live) live.push_back(&member);
   }
   std::set<std::string> news;
@@ -118,7 +116,7 @@ Task<> CatchUp(CoordinatorContext& coordinator, Told& told) {
 
 Task<> ShareRevocations(CoordinatorContext& coordinator) {
   (void)co_await Try(
-      Within(coordinator.host, kPeriod, "the workers", GatherRevocations(coordinator)));
+      Within(coordinator.host, kUpkeepPeriod, "the workers", GatherRevocations(coordinator)));
 }
 
 Task<std::set<WorkerId>> GatherRevocations(CoordinatorContext& coordinator) {
@@ -133,7 +131,7 @@ Task<std::set<WorkerId>> GatherRevocations(CoordinatorContext& coordinator) {
 
 Task<> KeepExchangingRevocations(CoordinatorContext& coordinator) {
   Told told;
-  co_await Repeat(coordinator.host, "revocations_unshared", kPeriod,
+  co_await Repeat(coordinator.host, "revocations_unshared", kUpkeepPeriod,
                   [&] { return CatchUp(coordinator, told); });
 }
 

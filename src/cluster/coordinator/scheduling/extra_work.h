@@ -1,21 +1,21 @@
 // One budget for all that a coordinator does twice because a machine seems slow. Under load
 // everything seems slow, and work that is done twice then makes more of it seem so.
 //
-// It counts machines: a job that stops waiting for one does at most that machine's share again.
+// The budget counts machines: a job that stops waiting for one redoes at most that one's share.
 // A machine that is dead needs no budget, since there is nothing to wait for.
 #pragma once
 
 #include <map>
 #include <string>
 
-#include "cluster/coordinator/membership/roster.h"
+#include "cluster/coordinator/membership/membership.h"
 #include "runtime/io/host.h"
 
 namespace eshuf {
 
 class ExtraWork {
  public:
-  ExtraWork(Host& host, const Roster& roster);
+  ExtraWork(Host& host, const Membership& membership);
 
   // For a task that has been delivered by this worker.
   void Earn(const Member& worker);
@@ -32,7 +32,7 @@ class ExtraWork {
   [[nodiscard]] bool TryTake(double machines);
 
   Host* host_;
-  const Roster* roster_;
+  const Membership* membership_;
   double machines_;
   Instant filled_;
   std::map<std::string, Instant, std::less<>> paid_for_;  // Until then.

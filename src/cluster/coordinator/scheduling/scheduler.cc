@@ -1,6 +1,7 @@
 #include "cluster/coordinator/scheduling/scheduler.h"
 
 #include <algorithm>
+#include <string_view>
 #include <utility>
 
 namespace eshuf {
@@ -10,6 +11,16 @@ constexpr uint32_t kFullLoad = 1 << 20;
 
 uint32_t WeightOf(const Scheduler::Bid& bid) { return kFullLoad / bid.tasks_at_once; }
 
+// Each team's bids change places only among themselves, since older teams win a tie.
+void PutUrgentFirst(std::vector<Scheduler::Bid*>& bids) {
+  if (std::ranges::all_of(bids, [](const auto* bid) { return bid->job_priority == 0; })) return;
+  std::multimap<std::pair<std::string_view, int32_t>, Scheduler::Bid*> ranked;
+  for (Scheduler::Bid* bid : bids) ranked.insert({{bid->team, -bid->job_priority}, bid});
+  for (Scheduler::Bid*& bid : bids) {
+    bid = ranked.extract(ranked.lower_bound({bid->team, INT32_MIN})).mapped();
+  }
+}
+
 }  // namespace
 
 void Scheduler::Vacate::operator()(Scheduler* scheduler) const {
@@ -17,10 +28,15 @@ void Scheduler::Vacate::operator()(Scheduler* scheduler) const {
   scheduler->freed_.insert(worker);
 }
 
-Scheduler::Seat Scheduler::Take(const Bid& bid, WorkerId worker) {
+Scheduler::TaskSlot Scheduler::Take(const Bid& bid, WorkerId worker) {
   loads_[worker].at(static_cast<size_t>(bid.priority)) += WeightOf(bid);
-  bytes_ahead_[bid.team] += bid.task_bytes;
+  bytes_ahead_[bid.team] += bid.task_bytes / std::max(team_weights_[bid.team], 1U);
   return {this, {.worker = worker, .priority = bid.priority, .weight = WeightOf(bid)}};
+}
+
+int32_t Scheduler::JobPriorityOf(JobId job) const {
+  const auto found = std::ranges::find(job_priorities_, job, &JobPriority::job);
+  return found == job_priorities_.end() ? 0 : found->value;
 }
 
 uint32_t Scheduler::LoadOf(WorkerId worker, Priority priority) const {
@@ -39,6 +55,7 @@ std::vector<Scheduler::Bid*> Scheduler::Waiting(Priority priority) {
   }
   for (auto& [team, bytes] : bytes_ahead_) bytes -= std::min(bytes, least);
   std::erase_if(bytes_ahead_, [](const auto& team) { return team.second == 0; });
+  PutUrgentFirst(waiting);
   return waiting;
 }
 
@@ -46,7 +63,7 @@ std::vector<Scheduler::Bid*> Scheduler::Waiting(Priority priority) {
 // unless so few are left that they had better go to whoever is free first.
 void Scheduler::Fill(std::span<const Member* const> workers) {
   std::vector<const Member*> candidates(workers.begin(), workers.end());
-  for (const WorkerId id : std::exchange(freed_, {})) candidates.push_back(roster_->Find(id));
+  for (const WorkerId id : std::exchange(freed_, {})) candidates.push_back(membership_->Find(id));
   if (candidates.empty()) return;
   for (const Priority priority : kPriorities) {
     std::vector<Bid*> bids = Waiting(priority);

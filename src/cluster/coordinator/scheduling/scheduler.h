@@ -1,9 +1,9 @@
 // Decides whose order task runs next on each worker, among all the jobs of one coordinator.
 //
-// A task waits here, and not on a worker, until a seat is free. So it goes to whichever worker is
-// free first, no worker is given more than it can do, and waiting behind other jobs never looks
-// like slowness. Teams get equal bytes, and a team's older job goes first. Each priority has seats
-// of its own, and the workers rank those.
+// A task waits here, and not on a worker, until a task slot is free. So it goes to whichever worker
+// is free first, no worker is given more than it can do, and waiting behind other jobs never looks
+// like slowness. Teams get bytes by their weights, and a team's jobs go by their `--priority` and
+// then by age. Each Priority has task slots of its own, and the workers rank those.
 #pragma once
 
 #include <array>
@@ -17,7 +17,7 @@
 #include <unordered_map>
 #include <vector>
 
-#include "cluster/coordinator/membership/roster.h"
+#include "cluster/coordinator/membership/membership.h"
 #include "cluster/coordinator/scheduling/extra_work.h"
 #include "cluster/coordinator/scheduling/wave_line.h"
 #include "runtime/base/priority.h"
@@ -27,16 +27,17 @@ namespace eshuf {
 
 class Scheduler {
  public:
-  // A job's standing request for seats. It is withdrawn when it is destroyed.
+  // A job's standing request for task slots. It is withdrawn when it is destroyed.
   struct Bid : UnlinkingHook {
     std::string team;
+    int32_t job_priority = 0;
     Priority priority = Priority::kBatch;
-    uint32_t tasks_at_once = 1;  // That fill a worker.
+    uint32_t tasks_at_once = 1;  // How many of the job's tasks fill a worker.
     uint64_t task_bytes = 0;
     size_t tasks_waiting = 0;
-    size_t workers = 0;  // That it will have.
+    size_t workers = 0;  // How many workers the job will have.
 
-    // Starts a task on the worker, with a Seat, unless the job will not have that worker.
+    // Starts a task on the worker, with a TaskSlot, unless the job will not have that worker.
     std::function<bool(const Member&)> offer;
   };
 
@@ -48,16 +49,28 @@ class Scheduler {
     Priority priority;
     uint32_t weight;
   };
-  using Seat = std::unique_ptr<Scheduler, Vacate>;
+  using TaskSlot = std::unique_ptr<Scheduler, Vacate>;
 
-  Scheduler(Host& host, const Roster& roster) : roster_(&roster), extra_(host, roster) {}
+  Scheduler(Host& host, const Membership& membership)
+      : membership_(&membership), extra_(host, membership) {}
 
   void Add(Bid& bid) { bids_.push_back(bid); }
 
-  // Also if the worker is full.
-  Seat Take(const Bid& bid, WorkerId worker);
+  // A team has the weight 1 until this is called.
+  void SetTeamWeight(const std::string& team, uint32_t weight) { team_weights_[team] = weight; }
 
-  // Offers the seats that have become free, and those of `workers`, to all bids.
+  // A job's `--priority`, which holds until this is destroyed. Other jobs have 0.
+  struct JobPriority : UnlinkingHook {
+    JobId job;
+    int32_t value = 0;
+  };
+  void Add(JobPriority& priority) { job_priorities_.push_back(priority); }
+  [[nodiscard]] int32_t JobPriorityOf(JobId job) const;
+
+  // Also if the worker is full.
+  TaskSlot Take(const Bid& bid, WorkerId worker);
+
+  // Offers the task slots that have become free, and those of `workers`, to all bids.
   void Fill(std::span<const Member* const> workers = {});
 
   // Lower for a worker that has less to do.
@@ -73,13 +86,15 @@ class Scheduler {
   std::vector<Bid*> Waiting(Priority priority);
   bool OfferOne(const Member& worker, std::vector<Bid*>& bids, bool ahead);
 
-  const Roster* roster_;
+  const Membership* membership_;
   ExtraWork extra_;
   WaveLine wave_line_;
   UnlinkingList<Bid> bids_;  // Oldest first.
+  UnlinkingList<JobPriority> job_priorities_;
   std::unordered_map<WorkerId, std::array<uint32_t, kPriorities.size()>> loads_;
   std::set<WorkerId> freed_;
   std::map<std::string, uint64_t> bytes_ahead_;  // By team: how much more it has had than the last.
+  std::map<std::string, uint32_t> team_weights_;
 };
 
 }  // namespace eshuf

@@ -1,8 +1,12 @@
 // A job in waves needs memory on all workers at once, from its first block to its last. Jobs that
 // each had some of the workers would read their input twice, so they go in order of arrival.
+//
+// A job passes its team's waiting jobs of lower priority. The team's jobs only change places among
+// themselves, so no other team's job moves back.
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 #include "runtime/base/task.h"
 
@@ -10,12 +14,14 @@ namespace eshuf {
 
 class WaveLine {
  public:
-  // It is given up when it is unlinked or destroyed.
+  // A place in the line is given up when it is unlinked or destroyed.
   struct Place : UnlinkingHook {
+    std::string team;
+    int32_t job_priority = 0;
     uint64_t bytes_left = 0;
   };
 
-  void Join(Place& place) { line_.push_back(place); }
+  void Join(Place& place);
   void JoinFirst(Place& place) { line_.push_front(place); }
 
   [[nodiscard]] bool IsFirst(const Place& place) const {
@@ -23,13 +29,15 @@ class WaveLine {
   }
   [[nodiscard]] bool contended() const { return !line_.empty() && !IsFirst(line_.back()); }
 
-  [[nodiscard]] uint64_t BytesLeft() const {
-    uint64_t bytes = 0;
-    for (const Place& place : line_) bytes += place.bytes_left;
-    return bytes;
-  }
+  // Of the jobs that would be ahead of such a job if it joined now.
+  [[nodiscard]] uint64_t BytesAhead(const std::string& team, int32_t job_priority) const;
 
  private:
+  [[nodiscard]] bool IsPassed(const Place& place, const std::string& team,
+                              int32_t job_priority) const {
+    return !IsFirst(place) && place.team == team && place.job_priority < job_priority;
+  }
+
   UnlinkingList<Place> line_;
 };
 

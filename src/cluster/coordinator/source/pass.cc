@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "cluster/coordinator/replicas/held_blobs.h"
+#include "cluster/coordinator/replicas/overdue.h"
 #include "cluster/coordinator/replicas/seek_each.h"
 #include "cluster/coordinator/source/withdrawn_roots.h"
 #include "cluster/protocol/load_timing.h"
@@ -29,13 +30,31 @@ uint64_t BytesOfBlocks(const pb::RereadUnit& request) {
 }
 
 // One more than a worker has cores, so that none is idle while a file is being opened.
-size_t StretchesAtOnce(const Roster& roster) {
+size_t StretchesAtOnce(const Membership& membership) {
   size_t stretches = 0;
-  for (const Member* worker : roster.Usable()) stretches += worker->heartbeat.cores() + 1;
+  for (const Member* worker : membership.Usable()) stretches += worker->heartbeat.cores() + 1;
   return std::max(stretches, 1UL);
 }
 
 }  // namespace
+
+Task<> RereadOn(Fleet fleet, const Member& worker, const pb::RereadUnit& request,
+                const OnRemade& on_remade) {
+  RpcClient::Call call = co_await fleet.rpc.Open(worker.peer(), kRereadStepTimeout);
+  co_await call->Send(request);
+  int next = 0;
+  for (pb::RereadStep step; !step.last();) {
+    co_await call->Receive(step);
+    if (next + step.stored_size() > request.blocks_size() || worker.stuck()) {
+      throw Error(ErrorKind::kUnavailable, "worker {} stores nothing", worker.heartbeat.name());
+    }
+    for (const pb::Block& block : step.stored())
+      on_remade(request.blocks(next++).block().blob(), block);
+  }
+  call.Finish();
+  if (next < request.blocks_size())
+    throw Error(ErrorKind::kUnavailable, "a worker left blocks out");
+}
 
 SourcePass::SourcePass(CoordinatorContext& coordinator, const PackedDataset& document,
                        PartFormats formats, std::string team)
@@ -48,7 +67,7 @@ SourcePass::SourcePass(CoordinatorContext& coordinator, const PackedDataset& doc
       blocks_(document.size()) {}
 
 Task<> SourcePass::Run(const BlocksWanted& needed, Scope scope) {
-  Roster& roster = fleet_.roster;
+  Membership& membership = fleet_.membership;
   for (const uint32_t block : needed.places) blocks_[block].needed = true;
   disk_use_ = scope == Scope::kNeeded ? DiskUse::kStore : DiskUse::kWork;
   cut_off_ = needed.cut_off;
@@ -56,10 +75,11 @@ Task<> SourcePass::Run(const BlocksWanted& needed, Scope scope) {
   size_t width = 0;
   TaskGroup reads(fleet_.host);
   while (true) {
-    if (const auto before = std::exchange(generation, roster.generation()); before != generation) {
+    if (const auto before = std::exchange(generation, membership.generation());
+        before != generation) {
       const bool more = scope == Scope::kAllOutOfReach && co_await MarkOutOfReach();
       if (more || !before) co_await PlanMarked(needed);
-      width = StretchesAtOnce(roster);
+      width = StretchesAtOnce(membership);
     }
     for (; !queue_.empty() && reads.running() < width && MayBeginMore(); queue_.pop_front()) {
       if (!HoldersAreBack(queue_.front())) reads.Spawn(ReadAndTell(std::move(queue_.front())));
@@ -73,12 +93,15 @@ Task<> SourcePass::Run(const BlocksWanted& needed, Scope scope) {
   if (failure_) throw Error(*failure_);
 }
 
+bool SourcePass::IsOfUse(const Member& holder) const {
+  return !cut_off_.contains(holder.id()) && !IsProbablyGone(fleet_.membership, holder);
+}
+
 // False if no worker has stopped answering since the last call.
 Task<bool> SourcePass::MarkOutOfReach() {
   std::unordered_set<WorkerId> now;
-  for (const auto& [id, member] : fleet_.roster.members()) {
-    if ((member.reach == Reach::kAnswers || member.stalls) && !cut_off_.contains(id))
-      now.insert(id);
+  for (const auto& [id, member] : fleet_.membership.members()) {
+    if ((member.reach == Reach::kAnswers || member.stalls) && IsOfUse(member)) now.insert(id);
   }
   const auto answers = [&now](WorkerId worker) { return now.contains(worker); };
   const auto before = std::exchange(answering_, now);
@@ -137,8 +160,9 @@ bool SourcePass::IsNeeded(const SourceStretch& stretch) const {
 
 bool SourcePass::HoldersAreBack(const SourceStretch& stretch) const {
   const auto answers = [&](WorkerId worker) {
-    return fleet_.roster.IsLive(worker) && fleet_.roster.Find(worker)->reach == Reach::kAnswers &&
-           !cut_off_.contains(worker);
+    return fleet_.membership.IsLive(worker) &&
+           fleet_.membership.Find(worker)->reach == Reach::kAnswers &&
+           IsOfUse(*fleet_.membership.Find(worker));
   };
   return std::ranges::all_of(stretch.wanted, [&](SourceStretch::Wanted one) {
     const pb::Block block = document_->item(one.block);
@@ -174,8 +198,9 @@ Task<> SourcePass::Read(const SourceStretch& stretch) {
     Reader& reader = readers_[worker->id()];
     ++reader.under_way;
     // A machine that vanishes closes no connection, and the next pass waits for this one.
-    const Result<> read =
-        co_await Try(Race(fleet_.host, Ask(*worker, request), ThrowOnceMissed(fleet_, *worker)));
+    const Result<> read = co_await Try(Race(fleet_.host, Ask(*worker, request),
+                                            Race(fleet_.host, ThrowOnceMissed(fleet_, *worker),
+                                                 ThrowOnceProbablyGone(fleet_, *worker))));
     --reader.under_way;
     reader.last_failed = !read.ok() && !request.blocks().empty();
     if (request.blocks().empty()) co_return;
@@ -204,7 +229,7 @@ void SourcePass::Tries::Weigh(bool is_in_a_store) {
 // Workers that all find the file's folder bare say nothing about those that cannot be asked now.
 void SourcePass::AwaitOtherMounts(Tries& tries) const {
   if (!tries.refusal || tries.proofs > tries.bare_folders) return;
-  for (const auto& [name, worker] : fleet_.roster.ByName()) {
+  for (const auto& [name, worker] : fleet_.membership.ByName()) {
     const bool may_come = worker->expected || worker->duty == Duty::kMaintained;
     if (!may_come || worker->duty == Duty::kDrained || worker->disk_fails() ||
         tries.workers.contains(worker->id())) {
@@ -234,7 +259,7 @@ int SourcePass::BlocksThatFit(const Member& worker, const pb::RereadUnit& reques
   int count = 0;
   for (uint64_t bytes = 0; count < request.blocks_size(); ++count) {
     bytes += request.blocks(count).block().blob().size();
-    if (!fleet_.roster.disks().HasRoom(worker.id(), bytes, disk_use_)) break;
+    if (!fleet_.membership.disks().HasRoom(worker.id(), bytes, disk_use_)) break;
   }
   return count;
 }
@@ -242,10 +267,10 @@ int SourcePass::BlocksThatFit(const Member& worker, const pb::RereadUnit& reques
 // If no worker has room for all the blocks, several read the stretch in turn.
 const Member* SourcePass::Choose(const pb::RereadUnit& request, const std::set<WorkerId>& tried) {
   const auto lacks_room = [this](const Member* worker, uint64_t bytes) {
-    return !fleet_.roster.disks().HasRoom(worker->id(), bytes, disk_use_);
+    return !fleet_.membership.disks().HasRoom(worker->id(), bytes, disk_use_);
   };
   const uint64_t bytes = BytesOfBlocks(request);
-  std::vector<const Member*> workers = fleet_.roster.Unstuck();
+  std::vector<const Member*> workers = fleet_.membership.Unstuck();
   std::erase_if(workers, [&](const Member* worker) {
     return tried.contains(worker->id()) || cut_off_.contains(worker->id()) ||
            worker->disk_fails() || lacks_room(worker, request.blocks(0).block().blob().size());
@@ -269,24 +294,14 @@ Task<> SourcePass::Ask(const Member& worker, pb::RereadUnit& left) {
     request.mutable_blocks()->DeleteSubrange(taken, left.blocks_size() - taken);
   }
   readers_[worker.id()].bytes_given += BytesOfBlocks(request);
-  fleet_.roster.disks().Charge(worker.id(), BytesOfBlocks(request));
+  fleet_.membership.disks().Charge(worker.id(), BytesOfBlocks(request));
   *request.mutable_roots() = co_await roots_.After(fleet_.host.Now() - kRootsRenewalPeriod, team_);
-  RpcClient::Call call = co_await fleet_.rpc.Open(worker.peer(), kRereadStepPatience);
-  co_await call->Send(request);
-  for (pb::RereadStep step; !step.last();) {
-    co_await call->Receive(step);
-    if (step.stored_size() > request.blocks_size() || worker.stuck()) {
-      throw Error(ErrorKind::kUnavailable, "worker {} stores nothing", worker.heartbeat.name());
-    }
-    for (int index = 0; const pb::Block& block : step.stored()) {
-      NoteRemade(request.blocks(index++).block().blob(), block, worker.id(), changes_);
-      *progressed_ = fleet_.host.Now();
-    }
-    request.mutable_blocks()->DeleteSubrange(0, step.stored_size());
-    left.mutable_blocks()->DeleteSubrange(0, step.stored_size());
-  }
-  call.Finish();
-  if (!request.blocks().empty()) throw Error(ErrorKind::kUnavailable, "a worker left blocks out");
+  const OnRemade note = [&](const pb::Blob& lost, const pb::Block& made) {
+    NoteRemade(lost, made, worker.id(), changes_);
+    *progressed_ = fleet_.host.Now();
+    left.mutable_blocks()->DeleteSubrange(0, 1);
+  };
+  co_await RereadOn(fleet_, worker, request, note);
 }
 
 // A refusal says more than a setback does.

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <optional>
 #include <set>
 #include <string>
@@ -19,6 +20,11 @@
 #include "runtime/base/task.h"
 
 namespace eshuf {
+
+// Has the worker store the request's blocks, and calls `on_remade` for each in order.
+using OnRemade = std::function<void(const pb::Blob& wanted, const pb::Block& made)>;
+Task<> RereadOn(Fleet fleet, const Member& worker, const pb::RereadUnit& request,
+                const OnRemade& on_remade);
 
 // Each stretch goes to a worker with the fewest under way, so all end at about the same time, and
 // equal workers get equal shares. A stretch that is refused does not stop the others.
@@ -48,7 +54,7 @@ class SourcePass {
     bool planned : 1 = false;
   };
   struct Reader {
-    bool last_failed = false;  // One that fails at once would always have the fewest under way.
+    bool last_failed = false;  // A reader that fails at once always seems the least busy.
     size_t under_way = 0;
     uint64_t bytes_given = 0;
   };
@@ -68,6 +74,7 @@ class SourcePass {
     std::optional<Error> setback;  // Any failure that proves nothing about the source.
   };
 
+  [[nodiscard]] bool IsOfUse(const Member& holder) const;
   Task<bool> MarkOutOfReach();
   Task<> PlanMarked(const BlocksWanted& needed);
   [[nodiscard]] bool IsNeeded(const SourceStretch& stretch) const;

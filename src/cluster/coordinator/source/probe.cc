@@ -20,15 +20,14 @@ namespace {
 constexpr size_t kMachinesProbedMax = 4;
 
 // A client waits for these.
-constexpr size_t kWitnessesMax = 32;
+constexpr size_t kProbersMax = 32;
 constexpr int kFilesShownMax = 512;
 constexpr int kObjectsShownMax = 16;
 constexpr size_t kFilesSpread = 4;
-constexpr Duration kLastWitnessPatience = 1s;
 
 // One worker of each, from a random one on.
 std::vector<pb::Peer> SomeMachines(Fleet fleet, size_t count) {
-  std::vector<const Member*> workers = fleet.roster.Unstuck();
+  std::vector<const Member*> workers = fleet.membership.Unstuck();
   if (workers.empty()) throw Error(ErrorKind::kUnavailable, "no worker is live");
   const auto first = static_cast<ptrdiff_t>(fleet.host.Random() % workers.size());
   std::ranges::rotate(workers, workers.begin() + first);
@@ -66,11 +65,11 @@ pb::InputUnit SampleOf(const google::protobuf::RepeatedPtrField<pb::DatasetFile>
 }
 
 Task<> Check(RpcClient& rpc, const pb::Peer& worker, const pb::CheckFiles& request) {
-  co_await rpc.Ask(worker, request, CheckPatience(request.is_awaited()));
+  co_await rpc.Ask(worker, request, CheckTimeout(request.is_awaited()));
 }
 
 Task<> ThrowOnceSilent(Fleet fleet, WorkerId worker) {
-  while (fleet.roster.IsLive(worker)) co_await fleet.roster.changed().Wait();
+  while (fleet.membership.IsLive(worker)) co_await fleet.membership.changed().Wait();
   throw Error(ErrorKind::kUnavailable, "a worker has fallen silent");
 }
 
@@ -126,14 +125,14 @@ Task<> RequireSeenByAll(CoordinatorContext& coordinator, std::string team,
   *request.mutable_roots() = co_await PresentRoots(coordinator, std::move(team));
   co_await fleet.host.Offload([&] { *request.mutable_unit() = SampleOf(files); });
   request.set_is_awaited(true);
-  const size_t needed = fleet.roster.CopiesOwed(2);
+  const size_t needed = fleet.membership.CopiesOwed(2);
   Answers answers;
   TaskGroup asking(fleet.host);
-  for (const pb::Peer& worker : SomeMachines(fleet, kWitnessesMax)) {
+  for (const pb::Peer& worker : SomeMachines(fleet, kProbersMax)) {
     asking.Spawn(answers.Ask(fleet, worker, request));
   }
   while (asking.running() > 0 && answers.seen < needed) co_await answers.came.Wait();
-  co_await Race(fleet.host, asking.Join(), fleet.host.Sleep(kLastWitnessPatience));
+  co_await Race(fleet.host, asking.Join(), fleet.host.Sleep(kPingTimeout));
   const Error failure =
       answers.failure.value_or(Error(ErrorKind::kUnavailable, "no other is live"));
   if (failure.kind() == ErrorKind::kInvalid) {

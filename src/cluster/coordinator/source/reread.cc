@@ -6,7 +6,7 @@
 
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/holdings/search.h"
-#include "cluster/coordinator/membership/takers.h"
+#include "cluster/coordinator/membership/placement_candidates.h"
 #include "cluster/coordinator/replicas/claim.h"
 #include "cluster/coordinator/replicas/seek_each.h"
 #include "cluster/coordinator/source/pass.h"
@@ -20,16 +20,6 @@ constexpr const char* kClaimKeys = "healing/source/";
 
 uint64_t Mix(uint64_t value, uint64_t seed) {
   return XXH3_64bits_withSeed(&value, sizeof value, seed);
-}
-
-Task<PartFormats> FormatsOfParts(Datasets& datasets, OwnerId dataset) {
-  const std::vector<pb::PartRecord> parts = co_await datasets.Parts(dataset);
-  PartFormats formats;
-  for (uint64_t first = 0; const pb::PartRecord& part : parts) {
-    if (part.contents().records() > 0) formats[first] = part.contents().format();
-    first += part.contents().records();
-  }
-  co_return formats;
 }
 
 Task<> ReadAndList(CoordinatorContext& coordinator, Holding holding, const PackedDataset& document,
@@ -47,7 +37,7 @@ Task<> ReadAndList(CoordinatorContext& coordinator, Holding holding, const Packe
     co_await PublishHolders(coordinator, holding, std::move(pass.changes()));
   }
   if (read.ok()) co_return;
-  throw Error(read.error().kind(), "dataset {} must be read from its source again: {}",
+  throw Error(read.error().code(), "dataset {} must be read from its source again: {}",
               dataset->name(), read.error().what());
 }
 
@@ -82,20 +72,20 @@ Task<std::vector<uint32_t>> LostBlocksOf(Host& host, const PackedDataset& docume
 Task<> FetchKeys(CoordinatorContext& coordinator, const pb::Blob& keys, HolderChanges& changes) {
   const Fleet& fleet = coordinator.fleet;
   const auto bid = [&](const Member& one) {
-    const bool fits = fleet.roster.disks().HasRoom(one.id(), keys.size(), DiskUse::kWork);
+    const bool fits = fleet.membership.disks().HasRoom(one.id(), keys.size(), DiskUse::kWork);
     return fits && !one.disk_fails() ? std::optional(Bid()) : std::nullopt;
   };
-  const Member* const worker =
-      Takers(fleet.roster).Place({.chance = fleet.host.Random(), .compared = 1}, bid);
+  const Member* const worker = PlacementCandidates(fleet.membership)
+                                   .Place({.chance = fleet.host.Random(), .compared = 1}, bid);
   if (worker == nullptr) throw Error(ErrorKind::kUnavailable, "no worker has room for keys");
-  co_await CopyRemoteBlob(fleet.rpc, worker->peer(), keys, coordinator.documents.shelves().peers());
+  co_await CopyRemoteBlob(fleet.rpc, worker->peer(), keys, coordinator.documents.mirrors().peers());
   changes[keys.name()].added.insert(worker->id());
 }
 
 // A cache is not worth a longer wait than the healer grants. Other copies are waited for until
 // their workers are known to have lost them.
-bool MayComeBack(const Roster& roster, const std::set<WorkerId>& gone, bool cached) {
-  const auto is_replaced = [&](WorkerId id) { return roster.IsReplaced(id); };
+bool MayComeBack(const Membership& membership, const std::set<WorkerId>& gone, bool cached) {
+  const auto is_replaced = [&](WorkerId id) { return membership.IsReplaced(id); };
   return !cached && !std::ranges::all_of(gone, is_replaced);
 }
 
@@ -131,7 +121,7 @@ Task<bool> TryForShuffle(CoordinatorContext& coordinator, OwnerId dataset,
   };
   SurveyScope scope{.omits_overdue = true};
   co_await SeekEach(coordinator.fleet, blocks.places.size(), blob_at, note, std::move(scope));
-  may_come_back |= MayComeBack(coordinator.fleet.roster, gone, stored->contents().cached());
+  may_come_back |= MayComeBack(coordinator.fleet.membership, gone, stored->contents().cached());
   blocks.places = std::move(missing);
   if (blocks.places.empty()) co_return true;
   const Holding holding{Holding::kDataset, dataset};
@@ -147,6 +137,16 @@ Task<bool> TryForShuffle(CoordinatorContext& coordinator, OwnerId dataset,
 }
 
 }  // namespace
+
+Task<PartFormats> FormatsOfParts(Datasets& datasets, OwnerId dataset) {
+  const std::vector<pb::PartRecord> parts = co_await datasets.Parts(dataset);
+  PartFormats formats;
+  for (uint64_t first = 0; const pb::PartRecord& part : parts) {
+    if (part.contents().records() > 0) formats[first] = part.contents().format();
+    first += part.contents().records();
+  }
+  co_return formats;
+}
 
 Task<bool> RereadLostBlocks(CoordinatorContext& coordinator, Holding holding,
                             const Inventory& inventory, const Survey& survey) {

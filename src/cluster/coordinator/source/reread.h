@@ -13,12 +13,16 @@
 #include "cluster/coordinator/holdings/holding.h"
 #include "cluster/coordinator/replicas/blocks_wanted.h"
 #include "cluster/coordinator/replicas/survey.h"
+#include "cluster/coordinator/source/stretches.h"
 #include "runtime/base/task.h"
 
 namespace eshuf {
 
+// As they were loaded.
+Task<PartFormats> FormatsOfParts(Datasets& datasets, OwnerId dataset);
+
 // Stores and lists one copy of each block that has none, nor a holder that may be restarting.
-// WebDataset keys come from the shelves. Returns whether there was any. Throws kInvalid, naming the
+// WebDataset keys come from the mirrors. Returns whether there was any. Throws kInvalid, naming the
 // file, if the source has changed, is gone or lies outside the roots, and kUnavailable if another
 // try may help.
 Task<bool> RereadLostBlocks(CoordinatorContext& coordinator, Holding holding,

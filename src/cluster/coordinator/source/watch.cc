@@ -14,8 +14,7 @@ namespace {
 
 constexpr size_t kRequestsInALook = 16;
 constexpr int kFilesInARequest = 16;
-constexpr Duration kLookMax = 3s;
-constexpr Duration kLookLasts = 1s;
+constexpr Duration kLookMax = 3 * kPingTimeout;
 
 }  // namespace
 
@@ -57,7 +56,7 @@ Task<> SourceWatch::CheckInTurn(CoordinatorContext& coordinator, pb::DatasetReco
                                 Watched& watched) {
   const Semaphore::Permit turn = co_await datasets_.Acquire();
   (void)co_await Try(Check(coordinator, dataset, watched));
-  watched.due = coordinator.host.Now() + kLookLasts;
+  watched.due = coordinator.host.Now() + kSlowPoll;
   watched.is_checking = false;
   one_ended_.NotifyAll();
 }

@@ -19,7 +19,7 @@ namespace eshuf {
 struct GoneSource {
   std::string team;
   std::string dataset;
-  std::string cause;  // It names a file.
+  std::string cause;  // The text names a file.
   pb::DatasetRecord record;
   bool is_proved = false;  // Otherwise the workers only cannot read it just now.
 };

@@ -15,7 +15,7 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kCheckPeriod = 2s;
+constexpr Duration kCheckPeriod = 2 * kSlowPoll;
 
 void AddFiles(const pb::Block& block, std::vector<std::string>& paths) {
   for (const pb::Extent& extent : block.in_place().extents()) {

@@ -31,7 +31,7 @@ Task<> RequireRoots(CoordinatorContext& coordinator, const pb::DatasetRecord& da
 Task<> UntilRootWithdrawn(CoordinatorContext& coordinator, pb::JobRecord job,
                           std::vector<std::shared_ptr<const PackedDataset>> documents);
 
-// The same for a folder that Confine gave.
+// Waits in the same way for a folder that Confine gave.
 Task<> UntilRootWithdrawn(CoordinatorContext& coordinator, std::string team, std::string folder);
 
 }  // namespace eshuf

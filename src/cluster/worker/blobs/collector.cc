@@ -9,10 +9,8 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kPauseMin = 1s;
-
 // Keeps the coordinators' load from a worker the same however much it holds.
-constexpr Duration kPauseForEachOwner = 2ms;
+constexpr FixedDuration kPauseForEachOwner = 2ms;
 
 Task<> Collect(WorkerContext& worker, std::vector<OwnerId>& owners) {
   co_await worker.host.Offload([&] { owners = worker.blobs.Owners(); });
@@ -33,7 +31,7 @@ Task<> Collect(WorkerContext& worker, std::vector<OwnerId>& owners) {
 Task<> CollectGarbage(WorkerContext& worker) {
   std::vector<OwnerId> owners;
   for (;;) {
-    co_await worker.host.Sleep(kPauseMin + (kPauseForEachOwner * owners.size()));
+    co_await worker.host.Sleep(kSlowPoll + (kPauseForEachOwner * owners.size()));
     const Result<> done = co_await Try(Collect(worker, owners));
     if (!done.ok() && !done.Is(ErrorKind::kUnavailable)) {
       worker.host.Log("collecting_failed", "{}", done.error().what());

@@ -19,7 +19,7 @@ namespace {
 
 // The caller hears a sign of life between the steps. Each blob may take a seek, or wait behind a
 // job's reads, so the steps are only as large as the disk gets through in about this time.
-constexpr Duration kListStepTime = 250ms;
+constexpr Duration kListStepTime = kPingTimeout / 4;
 constexpr size_t kListedInAStepMax = 64;
 constexpr size_t kListPageBytes = 16 * kKiB;
 
@@ -79,7 +79,7 @@ uint64_t FetchStepBytes(const WorkerContext& worker) {
 Task<> AwaitFrame(Channel& channel) { co_await channel.PeekType(); }
 
 Task<> ShowLife(Host& host, Channel& caller, Instant& shown) {
-  if (host.Now() - shown < 500ms) co_return;
+  if (host.Now() - shown < kPingTimeout / 2) co_return;
   shown = host.Now();
   co_await caller.SendSignOfLife();
 }
@@ -151,7 +151,7 @@ class BlobService {
     // A client that stops reading must not hold up the cluster's own traffic.
     const bool is_peer = caller.claims.scope() == pb::Claims::CLUSTER;
     MemoryPool& pool = is_peer ? worker_->transfers : worker_->readers;
-    caller.channel.set_patience(kFrameHoldPatience + (is_peer ? 1ms * request.slack_ms() : 0ms));
+    caller.channel.set_timeout(kFrameHoldTimeout + (is_peer ? 1ms * request.slack_ms() : 0ms));
     std::unique_ptr<BlobReader> reader;
     co_await worker_->host.Offload(
         [&] { reader = std::make_unique<BlobReader>(worker_->blobs, request.blob()); });
@@ -242,7 +242,7 @@ Task<> ReceiveBlob(WorkerContext& worker, const pb::Blob& blob, Channel& channel
 Task<> FetchBlob(WorkerContext& worker, const pb::Blob& blob, std::vector<pb::Peer> sources,
                  Progress moved, Duration slack, Channel* caller) {
   if ((co_await Try(worker.host.Offload([&] { worker.blobs.Confirm(blob); }))).ok()) co_return;
-  RemoteBlobStream stream(worker.rpc, blob, std::move(sources), 0, blob.size(), kFrameHoldPatience,
+  RemoteBlobStream stream(worker.rpc, blob, std::move(sources), 0, blob.size(), kFrameHoldTimeout,
                           slack);
   // Segments are copied only a few at a time, and a woven one is dear to open.
   const bool is_block = blob.name().starts_with(kBlockNamePrefix);

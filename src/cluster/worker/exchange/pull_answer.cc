@@ -55,7 +55,7 @@ Task<> AnswerPull(WorkerContext& worker, JobState& state, const pb::Pull& reques
       !state.plan.wanted.Wants(CellsOf(request))) {
     throw Error(ErrorKind::kInvalid, "the run does not have these cells");
   }
-  channel.set_patience(kFrameHoldPatience + state.slack);
+  channel.set_timeout(kFrameHoldTimeout + state.slack);
   Host& host = worker.host;
   const bool in_waves = state.job.has_waves();
   pb::PullReply reply = PrepareReply(state, request);
@@ -63,10 +63,7 @@ Task<> AnswerPull(WorkerContext& worker, JobState& state, const pb::Pull& reques
     return std::ranges::count(reply.runs(), run) == reply.runs_size();
   };
   const Instant asked = host.Now();
-  const auto is_held = [&, added = state.runs.runs_added()] {
-    return in_waves && are_all(pb::PullReply::COMING) &&
-           (!request.others_wait() || state.runs.runs_added() == added);
-  };
+  const auto is_held = [&] { return in_waves && are_all(pb::PullReply::COMING); };
   while (is_held() && host.Now() < asked + kRunWait) {
     const Counted held = state.runs.HoldPull();
     co_await WaitAtMost(host, state.runs.changed(), asked + kRunWait - host.Now());
@@ -88,7 +85,7 @@ Task<> AnswerPull(WorkerContext& worker, JobState& state, const pb::Pull& reques
   sent.ThrowIfFailed();
   if (!in_waves) co_return;
   // Nothing is held for the puller now, and what the kernel has taken may be long on its way.
-  channel.set_patience(kPullPatience + state.slack);
+  channel.set_timeout(kPullTimeout + state.slack);
   pb::Empty acknowledgement;
   co_await channel.Receive(acknowledgement);
   for (const SlotRange run : ready) state.runs.Acknowledge(run, CellsOf(request));

@@ -22,13 +22,13 @@ namespace eshuf {
 namespace {
 
 // Counted in sweeps, so that a worker that was itself paused does not drop its runs on waking.
-constexpr Duration kSweepInterval = 1s;
+constexpr Duration kSweepInterval = kSlowPoll;
 constexpr int kJobIdleSweepsMax = kJobIdleMax / kSweepInterval;
 
 // A stuck task is asked about all the time. If not, its job has ended while this worker was away,
 // and it would keep its memory from the next. A task in waves has too much to lose, and is stuck
 // whenever its driver changes.
-constexpr Duration kStuckIdleMax = 2s;
+constexpr Duration kStuckIdleMax = 2 * kTaskPauseMax;
 
 using TaskKey = std::pair<pb::TaskId::Kind, TaskRange>;
 
@@ -154,7 +154,7 @@ class ExchangeService {
 
   Task<pb::Empty> Touch(const pb::TouchFiles& request) {
     const Semaphore::Permit turn =
-        co_await Within(worker_->host, kTaskCallPatience, "other files", touching_.Acquire());
+        co_await Within(worker_->host, kTaskCallTimeout, "other files", touching_.Acquire());
     co_await TouchFiles(worker_->host, request.extents());
     co_return {};
   }

@@ -11,6 +11,7 @@
 #include "records/input/megatron_files.h"
 #include "records/s3/location.h"
 #include "records/s3/settings.h"
+#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 
@@ -23,7 +24,9 @@ std::string_view CauseOf(const Error& error) {
 namespace {
 
 Error CannotRead(const Error& error) {
-  return {ErrorKind::kNotFound, "the workers cannot read the input: {}", CauseOf(error)};
+  const std::string_view code = error.Has(codes::kOutsideRoots) ? codes::kOutsideRoots.name : "";
+  return {ErrorCode{ErrorKind::kNotFound, code}, "the workers cannot read the input: {}",
+          CauseOf(error)};
 }
 
 }  // namespace

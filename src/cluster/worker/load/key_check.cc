@@ -124,7 +124,8 @@ class SliceCheck {
     const uint64_t size = next.blob().size();
     const MemoryPool::Grant room = co_await worker_->work.Take(std::min(size, kFrameBytes));
     RemoteBlobStream stream(worker_->rpc, next.blob(),
-                            {next.holders().begin(), next.holders().end()}, 0, size, 2s);
+                            {next.holders().begin(), next.holders().end()}, 0, size,
+                            kLookupTimeout);
     std::unique_ptr<File> file;
     co_await worker_->host.Offload([&] { file = worker_->disk.CreateScratch(); });
     for (uint64_t done = 0; done < size;) {
@@ -151,7 +152,7 @@ class SliceCheck {
   // It outlasts the caller: cancelling a long sort would hold up the whole worker.
   Task<> ShowLife() {
     do {
-      co_await worker_->host.Sleep(500ms);
+      co_await worker_->host.Sleep(kSlowPoll / 2);
     } while ((co_await Try(caller_->SendSignOfLife())).ok());
     co_await Forever();
   }

@@ -15,7 +15,7 @@
 
 namespace eshuf {
 
-// It opens the unit, or returns the reader that it has opened before. It blocks.
+// Opens the unit, or returns the reader that it has opened before. The call blocks.
 using UnitOpener = std::function<UnitReader&(const pb::InputUnit&)>;
 
 Task<MemoryPool::Grant> TakeRoomToRead(MemoryPool& pool, size_t bytes);

@@ -14,11 +14,9 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kHeldUpMin = 1s;
-
-// Each turn begins the store's own patience anew, so the turns need a limit of their own.
-constexpr Duration kGivingWayMax = 15min;
-constexpr Duration kGoodTurn = 1min;  // Reading for so long begins that limit anew.
+// Each turn begins the store's own timeout anew, so the turns need a limit of their own.
+constexpr FixedDuration kGivingWayMax = 15min;
+constexpr FixedDuration kGoodTurn = 1min;  // Reading for so long begins that limit anew.
 
 Task<pb::SignedRoots> AskForRoots(CoordinatorLink& coordinators, std::string team) {
   pb::AskRoots request;
@@ -121,8 +119,8 @@ Task<> UnitReading::Offload(std::function<void()> step) {
 Task<> UnitReading::GiveWayIfHeldUp() {
   const Instant begun = host_->Now();
   while (turns_->waiting_ == lane_->waiting ||
-         held_up_.load() < std::max(kHeldUpMin, (host_->Now() - begun) / 2)) {
-    co_await host_->Sleep(kHeldUpMin / 4);
+         held_up_.load() < std::max(kSlowPoll, (host_->Now() - begun) / 2)) {
+    co_await host_->Sleep(kSlowPoll / 4);
   }
   interrupted_ = true;
   if (host_->Now() - begun - held_up_.load() > kGoodTurn) first_gave_way_.reset();

@@ -59,7 +59,7 @@ class ReadingTurns {
 
 class UnitReading {
  public:
-  // It must check the files against these roots, and keep what an earlier call has done.
+  // A Read must check the files against these roots, and keep what an earlier call has done.
   using Read = std::function<Task<>(const pb::SignedRoots&)>;
 
   // `path` is one of the unit's.

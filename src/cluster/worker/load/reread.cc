@@ -22,8 +22,7 @@ namespace {
 // job in waves.
 constexpr size_t kBatchBytes = 256 * kKiB;
 
-constexpr Duration kCheckHeldUpMax = 2s;
-constexpr Duration kAwaitedCheckMax = CheckPatience(/*is_awaited=*/true) / 2;
+constexpr Duration kAwaitedCheckMax = CheckTimeout(/*is_awaited=*/true) / 2;
 
 class UnitReread {
  public:
@@ -137,7 +136,7 @@ class UnitReread {
 
 // Few checks run at once, so one does not wait for a store that is busy or away.
 void EndLongWait(const std::string& path, Duration held_up) {
-  if (held_up < kCheckHeldUpMax) return;
+  if (held_up < kLookupTimeout) return;
   throw Error(ErrorKind::kUnavailable, "{}: its store is busy or away", path);
 }
 
@@ -157,7 +156,7 @@ Task<pb::Empty> SourceReads::Check(const pb::CheckFiles& request) {
   const Instant asked = worker_->host.Now();
   Semaphore& turns = request.is_awaited() ? awaited_checks_ : routine_checks_;
   const Semaphore::Permit turn = co_await turns.Acquire();
-  if (worker_->host.Now() - asked > CheckPatience(request.is_awaited()) / 2) {
+  if (worker_->host.Now() - asked > CheckTimeout(request.is_awaited()) / 2) {
     throw Error(ErrorKind::kUnavailable, "too many files are being checked");
   }
   for (const pb::Extent& extent : request.unit().extents()) {

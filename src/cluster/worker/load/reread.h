@@ -11,7 +11,7 @@ namespace eshuf {
 
 class SourceReads {
  public:
-  // It shares the turns with loads.
+  // Reads of sources share the turns with loads.
   SourceReads(WorkerContext& worker, ReadingTurns& turns) : worker_(&worker), turns_(&turns) {}
 
   Task<> Reread(const pb::RereadUnit& request, Caller caller);

@@ -5,11 +5,14 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <optional>
 #include <string>
 
+#include "cluster/worker/load/helped_writer.h"
+#include "cluster/worker/load/helper_socket.h"
 #include "cluster/worker/load/rows_helper.pb.h"
 #include "records/files/storage.h"
 #include "records/format/file_names.h"
@@ -26,47 +29,18 @@ namespace {
 // For Arrow's code, a file's footer and the connection to a store.
 constexpr uint64_t kHelperProgramBytes = 96 * kMiB;
 
-// These two return false if the other side has gone.
-bool Send(int socket, std::string_view bytes) {
-  while (!bytes.empty()) {
-    const ssize_t count = send(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL);
-    if (count < 0 && errno != EINTR) return false;
-    if (count > 0) bytes.remove_prefix(count);
-  }
-  return true;
-}
-
-bool Receive(int socket, std::span<char> into) {
-  while (!into.empty()) {
-    const ssize_t count = recv(socket, into.data(), into.size(), MSG_WAITALL);
-    if (count == 0 || (count < 0 && errno != EINTR)) return false;
-    if (count > 0) into = into.subspan(count);
-  }
-  return true;
-}
-
-bool SendMessage(int socket, const google::protobuf::MessageLite& message) {
-  const std::array size{static_cast<uint32_t>(message.ByteSizeLong())};
-  return Send(socket, BytesOf(std::span<const uint32_t>(size))) &&
-         Send(socket, message.SerializeAsString());
-}
-
-bool ReceiveMessage(int socket, google::protobuf::MessageLite& message) {
-  std::array<char, sizeof(uint32_t)> size{};
-  if (!Receive(socket, size)) return false;
-  std::string bytes(LoadAs<uint32_t>(size.data()), '\0');
-  return Receive(socket, bytes) && message.ParseFromString(bytes);
-}
+constexpr int kSharedDescriptor = STDERR_FILENO + 1;  // In the helper.
 
 // This same program, which finds eshuf-arrow as any command does.
-pid_t Spawn(int socket) {
+pid_t Spawn(int socket, int shared) {
   std::string program = "eshuf";
   std::string command = kRowsHelperCommand;
   const std::array<char*, 3> arguments{program.data(), command.data(), nullptr};
   posix_spawn_file_actions_t files;
   posix_spawn_file_actions_init(&files);
   posix_spawn_file_actions_adddup2(&files, socket, STDIN_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
+  posix_spawn_file_actions_adddup2(&files, shared, kSharedDescriptor);
+  posix_spawn_file_actions_addclosefrom_np(&files, kSharedDescriptor + 1);
   pid_t pid = 0;
   const int failure =
       posix_spawn(&pid, "/proc/self/exe", &files, nullptr, arguments.data(), environ);
@@ -75,18 +49,32 @@ pid_t Spawn(int socket) {
   return pid;
 }
 
+// Nobody waits for a paused worker, but one whose helper is paused looks sound, and would wait for
+// ever. This returns once the process has ended, and leaves it to be reaped.
+void ResumeWheneverPaused(pid_t process) {
+  while (true) {
+    siginfo_t change{};
+    if (waitid(P_PID, process, &change, WSTOPPED | WEXITED | WNOWAIT) != 0) {
+      if (errno != EINTR) return;
+    } else if (change.si_code == CLD_STOPPED) {
+      kill(process, SIGCONT);
+    } else {
+      return;
+    }
+  }
+}
+
 class HelpedReader final : public UnitReader {
  public:
   HelpedReader(const pb::RowsWanted& wanted, std::span<char> buffer, int socket, bool& has_ended)
       : path_(GivenPath(wanted.unit().extents(0).file())),
         buffer_(buffer),
         socket_(socket),
-        has_ended_(&has_ended) {
-    SendMessage(socket_, wanted);  // If that fails, so does Next.
-  }
+        has_ended_(&has_ended) {}
 
   std::optional<RecordBatch> Next() override {
     if (*has_ended_) return std::nullopt;
+    SendTurn(socket_);  // If that fails, so does the wait for an answer.
     pb::RowsBatch told;
     do {
       Require(ReceiveMessage(socket_, told));
@@ -96,6 +84,7 @@ class HelpedReader final : public UnitReader {
       throw Error(static_cast<ErrorKind>(told.failure_kind()), "{}", told.failure());
     }
     file_bytes_read_ = told.file_bytes_read();
+    skipped_.filtered_out = told.records_filtered_out();
     *has_ended_ = told.origins().empty();
     if (*has_ended_) return std::nullopt;
     RecordBatch batch;
@@ -106,14 +95,12 @@ class HelpedReader final : public UnitReader {
     }
     std::span<char> rest = buffer_;
     batch.sizes = Carve<uint32_t>(rest, records);
-    Require(told.bytes() <= rest.size() &&
-            Receive(socket_, buffer_.first(batch.sizes.size_bytes())) &&
-            Receive(socket_, rest.first(told.bytes())));
+    Require(told.bytes() <= rest.size());
     batch.bytes = View(rest.first(told.bytes()));
     return batch;
   }
 
-  [[nodiscard]] Skipped skipped() const override { return {}; }
+  [[nodiscard]] Skipped skipped() const override { return skipped_; }
   [[nodiscard]] uint64_t file_bytes_read() const override { return file_bytes_read_; }
 
  private:
@@ -129,6 +116,7 @@ class HelpedReader final : public UnitReader {
   int socket_;
   bool* has_ended_;
   uint64_t file_bytes_read_ = 0;
+  Skipped skipped_;
 };
 
 ReadLimits LimitsOf(const pb::RowsWanted& wanted) {
@@ -138,7 +126,8 @@ ReadLimits LimitsOf(const pb::RowsWanted& wanted) {
 }
 
 // Returns the last message.
-pb::RowsBatch SendRows(const pb::RowsWanted& wanted, std::span<char> buffer) {
+pb::RowsBatch SendRows(const pb::RowsWanted& wanted, std::span<char> buffer,
+                       std::span<char> shared) {
   const ReadMonitor monitor([](Duration held_up) {
     pb::RowsBatch told;
     told.set_waited_ms(held_up / 1ms);
@@ -147,8 +136,10 @@ pb::RowsBatch SendRows(const pb::RowsWanted& wanted, std::span<char> buffer) {
   const auto reader = UnitReader::Open(wanted.format(), wanted.unit(), LimitsOf(wanted), buffer);
   while (true) {
     const std::optional<RecordBatch> batch = reader->Next();
+    RequireWorker(ReceiveTurn(STDIN_FILENO));
     pb::RowsBatch told;
     told.set_file_bytes_read(reader->file_bytes_read());
+    told.set_records_filtered_out(reader->skipped().filtered_out);
     if (!batch) return told;
     told.set_bytes(batch->bytes.size());
     for (const RecordBatch::Origin& origin : batch->origins) {
@@ -156,14 +147,15 @@ pb::RowsBatch SendRows(const pb::RowsWanted& wanted, std::span<char> buffer) {
       *listed.mutable_extent() = origin.extent;
       listed.set_records(origin.records);
     }
-    if (!SendMessage(STDIN_FILENO, told) || !Send(STDIN_FILENO, BytesOf(batch->sizes)) ||
-        !Send(STDIN_FILENO, batch->bytes)) {
-      throw Error(ErrorKind::kUnavailable, "the worker has gone");
-    }
+    std::span<char> rest = shared;
+    std::ranges::copy(batch->sizes, Carve<uint32_t>(rest, batch->sizes.size()).begin());
+    CHECK(batch->bytes.copy(rest.data(), rest.size()) == batch->bytes.size());
+    RequireWorker(SendMessage(STDIN_FILENO, told));
   }
 }
 
-pb::RowsBatch SendRowsOrFailure(const pb::RowsWanted& wanted, std::span<char> buffer) {
+pb::RowsBatch SendRowsOrFailure(const pb::RowsWanted& wanted, std::span<char> buffer,
+                                std::span<char> shared) {
   const auto failure = [](ErrorKind kind, std::string cause) {
     pb::RowsBatch last;
     last.set_failure_kind(static_cast<uint32_t>(kind));
@@ -171,7 +163,7 @@ pb::RowsBatch SendRowsOrFailure(const pb::RowsWanted& wanted, std::span<char> bu
     return last;
   };
   try {
-    return SendRows(wanted, buffer);
+    return SendRows(wanted, buffer, shared);
   } catch (const WindowTooLarge& error) {
     return failure(ErrorKind::kExhausted, error.what());
   } catch (const Error& error) {
@@ -188,32 +180,57 @@ uint64_t RowsHelperBytes(const ReadLimits& limits) {
   return kHelperProgramBytes + limits.BufferBytes() + (limits.decoder_bytes_max * 5 / 4);
 }
 
+ReadLimits FitHelperTo(uint64_t bytes, ReadLimits limits) {
+  while (limits.decoder_bytes_max > kMiB &&
+         limits.BufferBytes() + RowsHelperBytes(limits) > bytes) {
+    limits.decoder_bytes_max -= kMiB;
+  }
+  return limits;
+}
+
 std::unique_ptr<UnitReader> RowsHelper::Open(const pb::Format& format, const pb::InputUnit& unit) {
   if (unit.extents().empty()) throw Error(ErrorKind::kInvalid, "a unit has some file");
   pb::RowsWanted wanted;
   *wanted.mutable_format() = format;
   *wanted.mutable_unit() = unit;
+  Begin(wanted);
+  return std::make_unique<HelpedReader>(wanted, shared_->bytes(), socket_->get(), is_ready_);
+}
+
+std::unique_ptr<ParquetWriter> RowsHelper::OpenWriter(std::string_view header, PageCodec codec,
+                                                      FileWriter& file) {
+  pb::RowsWanted wanted;
+  wanted.mutable_format()->set_header(std::string(header));
+  wanted.set_write_with_codec(static_cast<uint32_t>(codec));
+  Begin(wanted);
+  return MakeHelpedWriter(socket_->get(), {shared_->bytes(), limits_.batch_bytes}, file, is_ready_,
+                          writer_failed_);
+}
+
+void RowsHelper::Begin(pb::RowsWanted& wanted) {
   wanted.set_batch_bytes(limits_.batch_bytes);
   wanted.set_record_bytes_max(limits_.record_bytes_max);
   wanted.set_decoder_bytes_max(limits_.decoder_bytes_max);
   CHECK(is_ready_ == socket_.has_value());
   is_ready_ = false;
   if (!socket_) {
-    ReturnPages(room_.subspan(limits_.BufferBytes()));
+    ReturnPages(room_);
     std::array<int, 2> sockets{};
     if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
       throw SystemError(errno, "starting eshuf-arrow");
     }
     socket_.emplace(sockets[0], "a socket");
-    process_ = Spawn(Descriptor(sockets[1], "a socket").get());
+    process_ = Spawn(Descriptor(sockets[1], "a socket").get(), shared_->descriptor());
+    resumer_ = std::jthread(ResumeWheneverPaused, process_);
   }
-  return std::make_unique<HelpedReader>(wanted, room_.first(limits_.BufferBytes()), socket_->get(),
-                                        is_ready_);
+  SendMessage(socket_->get(), wanted);  // If that fails, so does the wait for an answer.
 }
 
 void RowsHelper::Stop() {
+  shared_.reset();
   if (process_ == 0) return;
   kill(process_, SIGKILL);
+  resumer_ = {};  // It must end while the process's id is still taken.
   while (waitpid(process_, nullptr, 0) < 0 && errno == EINTR) {
   }
   process_ = 0;
@@ -223,15 +240,21 @@ void RunRowsHelper() {
   RequireArrow();
   WatchLocalFiles();
   pb::RowsWanted wanted;
-  if (!ReceiveMessage(STDIN_FILENO, wanted) || wanted.unit().extents().empty()) {
+  if (!ReceiveMessage(STDIN_FILENO, wanted) ||
+      (wanted.unit().extents().empty() && !wanted.has_write_with_codec())) {
     throw Error(ErrorKind::kInvalid, "only workers use this command");
   }
   const ReadLimits limits = LimitsOf(wanted);  // The same for all units of one process.
   LimitOwnMemory(RowsHelperBytes(limits));
   const Pages buffer(limits.BufferBytes());
-  while (SendMessage(STDIN_FILENO, SendRowsOrFailure(wanted, buffer.bytes())) &&
-         ReceiveMessage(STDIN_FILENO, wanted)) {
-  }
+  const SharedBuffer shared(kSharedDescriptor, limits.BufferBytes());
+  do {
+    if (wanted.has_write_with_codec()) {
+      WriteForWorker(STDIN_FILENO, {shared.bytes(), limits.batch_bytes}, wanted);
+    } else {
+      SendMessage(STDIN_FILENO, SendRowsOrFailure(wanted, buffer.bytes(), shared.bytes()));
+    }
+  } while (ReceiveMessage(STDIN_FILENO, wanted));
 }
 
 }  // namespace eshuf

@@ -32,7 +32,7 @@ class LoadService {
   Task<> Store(const pb::StoreBlock& request, Caller caller) {
     RequireBlock(request.blob(), caller);
     loaded_.NoteBlock(request.blob(), request.record_bytes());
-    caller.channel.set_patience(kFrameHoldPatience);
+    caller.channel.set_timeout(kFrameHoldTimeout);
     const std::shared_ptr<void> room = co_await room_.Take(request.blob().size());
     co_await ReceiveBlob(*worker_, request.blob(), caller.channel);
     if (request.last_copy()) co_await Evict(request.blob());

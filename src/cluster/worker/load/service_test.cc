@@ -96,7 +96,8 @@ class LoadServiceTest : public testing::Test {
     const auto disk = OpenRealDisk(folder_.Path(name));
     const auto rpc = host_->network().Listen("127.0.0.1:0");
     const auto http = host_->network().Listen("127.0.0.1:0");
-    co_await RunWorker(*host_, *disk, *rpc, *http,
+    DiskSet disks(*disk);
+    co_await RunWorker(*host_, disks, *rpc, *http,
                        {.name = name,
                         .secret = std::string(kSecret),
                         .coordinators = {listener_->address()},

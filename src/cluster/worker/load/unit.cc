@@ -107,32 +107,26 @@ class UnitCutter {
   }
 
  private:
-  // Given the block with its records as they are, leaves it as it was stored.
-  void Store(const RecordBatch& batch, uint64_t index, pb::Block& block) const {
-    RequireRoomToLoad(*worker_, block.blob().size());
+  [[nodiscard]] pb::Block Store(const RecordBatch& batch, uint64_t index) const {
+    RequireRoomToLoad(*worker_, batch.bytes.size() + batch.sizes.size_bytes());
     BlobWriter writer(worker_->blobs, OwnerId(request_->upload()), std::string(kBlockNamePrefix));
-    if (dictionary_) {
-      block = CodeBlock(block, batch.bytes, batch.sizes, *dictionary_,
-                        std::bind_front(&BlobWriter::Append, &writer));
-    } else {
-      block.mutable_blob()->set_crc(PlainBlobCrc(batch));
-      writer.Append(batch.bytes);
-      writer.Append(BytesOf(batch.sizes));
-    }
+    const ByteSink append = std::bind_front(&BlobWriter::Append, &writer);
+    pb::Block block = dictionary_ ? CodeBlock(DescribeBlock(batch), batch.bytes, batch.sizes,
+                                              *dictionary_, append)
+                                  : DescribeBlock(batch, append);
+    if (!dictionary_) block.mutable_blob()->set_crc(writer.blob().crc());
     NameBlock(block, OwnerId(request_->upload()), request_->label(), index);
     writer.Rename(block.blob().name());
     writer.Commit();
+    return block;
   }
 
   [[nodiscard]] pb::Block MakeBlock(const RecordBatch& batch, uint64_t index) const {
-    pb::Block block = DescribeBlock(batch);
-    if (request_->keep() == pb::LoadUnit::IN_PLACE) {
-      block.mutable_blob()->set_crc(PlainBlobCrc(batch));
-      for (const RecordBatch::Origin& origin : batch.origins) {
-        *block.mutable_in_place()->add_extents() = origin.extent;
-      }
-    } else if (request_->keep() == pb::LoadUnit::STORED) {
-      Store(batch, index, block);
+    if (stores()) return Store(batch, index);
+    if (request_->keep() != pb::LoadUnit::IN_PLACE) return DescribeBlock(batch);
+    pb::Block block = DescribePlainBlock(batch);
+    for (const RecordBatch::Origin& origin : batch.origins) {
+      *block.mutable_in_place()->add_extents() = origin.extent;
     }
     return block;
   }

@@ -15,7 +15,7 @@ namespace eshuf {
 // Calls block.
 class UnitNote {
  public:
-  // Its name follows from all that decides the blocks, the files' versions too.
+  // The note's name follows from all that decides the blocks, the files' versions too.
   UnitNote(BlobStore& blobs, const pb::LoadUnit& request, std::string_view dictionary);
 
   // All the unit's steps as one, if the note and all its blocks are here and whole.

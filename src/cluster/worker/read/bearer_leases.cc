@@ -10,10 +10,10 @@ namespace eshuf {
 namespace {
 
 // Counted from the question that a coordinator confirmed, since its answer may have been held up.
-constexpr Duration kLeaseForRequests = 2s;
-constexpr Duration kLeaseForAnswers = 4s;
-constexpr Duration kRenewalAge = 1s;
-constexpr Duration kRenewalPause = 250ms;
+constexpr FixedDuration kLeaseForRequests = 2s;
+constexpr Duration kLeaseForAnswers = 2 * kLeaseForRequests;
+constexpr Duration kRenewalAge = kLeaseForRequests / 2;
+constexpr Duration kRenewalPause = kLeaseForRequests / 8;
 
 }  // namespace
 

@@ -12,9 +12,9 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kHoldMax = 20ms;     // Of a buffer, while the socket is full.
-constexpr Duration kHoldSpareMax = 1s;  // Of one that nothing else has a use for.
-constexpr Duration kStallMax = 1h;      // Of a reader.
+constexpr Duration kHoldMax = kFastPoll / 5;   // Of a buffer, while the socket is full.
+constexpr Duration kHoldSpareMax = kSlowPoll;  // Of one that nothing else has a use for.
+constexpr FixedDuration kStallMax = 1h;        // Of a reader.
 
 constexpr uint64_t kAheadBytesMin = 512 * kKiB;
 

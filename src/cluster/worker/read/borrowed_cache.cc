@@ -6,8 +6,8 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kLoanTime = 10s;
-constexpr Duration kTaskDelayMax = 20ms;
+constexpr Duration kLoanTime = 2 * kUpkeepPeriod;
+constexpr Duration kTaskDelayMax = kFastPoll / 5;
 
 }  // namespace
 

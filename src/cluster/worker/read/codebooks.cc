@@ -9,8 +9,8 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kIdleMax = 60s;
-constexpr Duration kRenewAfter = 30s;  // The disk may by then take what it has refused.
+constexpr Duration kIdleMax = 12 * kUpkeepPeriod;
+constexpr Duration kRenewAfter = kFaultMemory;  // The disk may by then take what it has refused.
 constexpr uint64_t kPageBytesEnough = 96 * kKiB;
 
 // Of a worker's memory: for dictionaries that are ready, and for knowing all of them.

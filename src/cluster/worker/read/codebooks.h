@@ -50,7 +50,7 @@ class Codebooks {
 
   EpochAccess* epochs_;
   DictionaryRoom room_;
-  Semaphore pages_{4};  // That are in memory at once.
+  Semaphore pages_{4};  // Limits the pages that are in memory at once.
   std::map<JobId, std::shared_ptr<Entry>> entries_;
   std::map<Name, std::weak_ptr<KeptDictionary>> known_;
   TaskGroup renewing_;

@@ -7,6 +7,7 @@
 #include "cluster/protocol/ids.h"
 #include "cluster/reader/streaming.h"
 #include "cluster/worker/read/bearer_leases.h"
+#include "cluster/worker/read/export_room.h"
 #include "cluster/worker/read/service.h"
 #include "records/files/watchdog.h"
 #include "records/output/claim.h"
@@ -19,14 +20,13 @@
 namespace eshuf {
 namespace {
 
-constexpr size_t kLanes = 3;
-
 class ExportService {
  public:
   explicit ExportService(EpochAccess& epochs)
       : epochs_(&epochs),
         worker_(&epochs.worker()),
         bearers_(epochs),
+        rooms_(*worker_),
         slots_(ExportsAtOnce(worker_->memory.total_bytes, worker_->host.cores())),
         under_way_(ExportsAtOnce(worker_->memory.total_bytes, worker_->host.cores()) +
                    ExportsSetAsideMax(worker_->memory.total_bytes)) {}
@@ -73,44 +73,47 @@ class ExportService {
   }
 
   // A shard that has given way stays away for as long as it stood still, and then has twice the
-  // patience. So neither it nor the other work starves.
+  // timeout. So neither it nor the other work starves.
   Task<> Persist(const pb::ExportShard& request, Status& status) {
     Host& host = worker_->host;
     Instant folder_due = host.Now();  // It is refused until the call that was left has returned.
-    for (Duration patience = kExportStandstill;;) {
-      const Result<> done = co_await Try(Work(request, status, patience));
+    for (Duration timeout = kExportStandstill;;) {
+      const Result<> done = co_await Try(Work(request, status, timeout));
       status.slot.reset();
       status.is_in_the_way = false;
       const bool gave_way = status.gave_way.exchange(false);
-      if (gave_way) folder_due = host.Now() + kLongCallPatience;
+      if (gave_way) folder_due = host.Now() + kLongCallTimeout;
       if (!done.Is(ErrorKind::kUnavailable) || host.Now() >= folder_due) {
         co_return done.ThrowIfFailed();
       }
       status.progress.set_bytes(0);
       status.progress.set_waiting_for("the output folder to answer");
-      co_await host.Sleep(gave_way ? std::exchange(patience, 2 * patience) : 1s);
+      co_await host.Sleep(gave_way ? std::exchange(timeout, 2 * timeout) : kSlowPoll);
       if (status.stop) throw Error(*status.stop);
     }
   }
 
-  Task<> Work(const pb::ExportShard& request, Status& status, Duration patience) {
+  Task<> Work(const pb::ExportShard& request, Status& status, Duration timeout) {
     status.progress.set_waiting_for("other exports");
     const Semaphore::Permit under_way = co_await under_way_.Acquire();
     Semaphore::Permit slot = co_await slots_.Acquire();
     status.progress.set_waiting_for("memory that other work is using");
-    const size_t lane_bytes = std::clamp(worker_->work.capacity() / 128, kFrameBytes, 4 * kMiB);
-    const size_t heap_bytes = request.target().plan().zstd() ? ShardWriter::kCompressorBytes : 0;
-    const MemoryPool::Grant memory =
-        co_await worker_->work.Take((kLanes * lane_bytes) + heap_bytes);
+    co_await rooms_.With(request, [&](const ExportRoom& room) {
+      if (slot) status.slot = std::move(slot);
+      return WorkIn(room, request, status, timeout);
+    });
+  }
+
+  Task<> WorkIn(const ExportRoom& room, const pb::ExportShard& request, Status& status,
+                Duration timeout) {
     status.progress.clear_waiting_for();
-    status.slot = std::move(slot);
+    status.progress.set_bytes(0);
     TaskGroup watching(worker_->host);
-    watching.Spawn(GiveWayAtStandstill(status, patience));
+    watching.Spawn(GiveWayAtStandstill(status, timeout));
     co_await bearers_.Confirm(request.bearer());
     if (!request.marker().empty()) co_await RequireMarker(request.marker());
-    ReturnPages(memory.bytes().last(heap_bytes));
-    const std::span<char> buffer = memory.bytes().first(kLanes * lane_bytes);
-    co_await (request.only_read() ? Read(request, buffer, status) : Write(request, buffer, status));
+    co_await (request.only_read() ? Read(request, room.lanes, status)
+                                  : Write(request, room, status));
   }
 
   Task<> Read(const pb::ExportShard& request, std::span<char> buffer, Status& status) {
@@ -136,7 +139,7 @@ class ExportService {
     } while (bytes > 0);
   }
 
-  Task<> Write(const pb::ExportShard& request, std::span<char> buffer, Status& status) {
+  Task<> Write(const pb::ExportShard& request, const ExportRoom& room, Status& status) {
     const pb::ShardTarget& target = request.target();
     bool is_there = false;  // If two coordinators were asked for the export, they share the work.
     const Claim claim{.folder = target.folder(), .name = request.claim()};
@@ -154,8 +157,10 @@ class ExportService {
       stamp = StampOfShard(target.folder(), target.plan(), target.shard());
     };
     const std::optional<MemoryPool::Grant> lent = RoomForParts(target);
-    co_await CopyShard(reader, target, 1, {buffer, kLanes}, count, commit,
-                       lent ? lent->bytes() : std::span<char>(), status.monitor());
+    const ShardWriting writing{.lent = lent ? lent->bytes() : std::span<char>(),
+                               .monitor = status.monitor(),
+                               .open_parquet = room.open_parquet};
+    co_await CopyShard(reader, target, {room.lanes, kExportLanes}, count, commit, writing);
     status.progress.set_stamp(stamp);
   }
 
@@ -178,26 +183,26 @@ class ExportService {
   // A write that hangs cannot be told from a slow one, so it goes on, beside the next in line. Only
   // if other work stands still behind it must it give way. It then loses what it has done, so it
   // first waits as long as that took.
-  Task<> GiveWayAtStandstill(Status& status, Duration patience) {
+  Task<> GiveWayAtStandstill(Status& status, Duration timeout) {
     Duration still{};
     Duration others_still{};
-    for (Duration spent = 1s;; spent += 1s) {
+    for (Duration spent = kSlowPoll;; spent += kSlowPoll) {
       const uint64_t bytes = status.progress.bytes();
       const std::optional<uint64_t> line = worker_->work.line_progress();
-      co_await worker_->host.Sleep(1s);
-      still = status.progress.bytes() == bytes ? still + 1s : 0s;
+      co_await worker_->host.Sleep(kSlowPoll);
+      still = status.progress.bytes() == bytes ? still + kSlowPoll : 0s;
       const bool any_waits =
           under_way_.contended() || (line && line == worker_->work.line_progress());
-      others_still = any_waits ? others_still + 1s : 0s;
+      others_still = any_waits ? others_still + kSlowPoll : 0s;
       if (still >= kExportStandstill) status.slot.reset();
       status.is_in_the_way =
-          others_still >= kExportStandstill && still >= std::max(patience, spent / 2);
+          others_still >= kExportStandstill && still >= std::max(timeout, spent / 2);
     }
   }
 
   Task<> Tell(Channel& channel, Status& status) {
     while (true) {
-      co_await worker_->host.Sleep(1s);
+      co_await worker_->host.Sleep(kSlowPoll);
       co_await channel.Send(status.progress);
     }
   }
@@ -205,6 +210,7 @@ class ExportService {
   EpochAccess* epochs_;
   WorkerContext* worker_;
   BearerLeases bearers_;
+  ExportRooms rooms_;
   Semaphore slots_;
   Semaphore under_way_;
 };

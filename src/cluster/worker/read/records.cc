@@ -27,7 +27,7 @@ constexpr uint64_t kStrideMax = uint64_t{1} << 62;
 // worker that is silent for 2 s. So pieces that must borrow dictionaries begin small, and their
 // size follows their time. Halving one with few borrowings would only make more of them.
 constexpr size_t kRecordBytesMin = kKiB;
-constexpr Duration kPieceTimeMax = 200ms;
+constexpr Duration kPieceTimeMax = kPingTimeout / 5;
 constexpr int kBorrowingsFew = 2;
 
 // That size is only a guess. A piece that still borrows after so long begins again, at the least.
@@ -174,9 +174,9 @@ template <typename SizedBody>
 Task<> FinishAnswer(WorkerContext& worker, SizedBody& body, Unsent unsent,
                     const HttpRequest& request, HttpReply& reply) {
   std::array<std::string_view, 1> head{unsent.head};
-  if (!head[0].empty()) co_await WriteAll(worker.host, reply.stream(), head, kReadPatienceDefault);
+  if (!head[0].empty()) co_await WriteAll(worker.host, reply.stream(), head, OutageTolerated());
   if (request.method == "HEAD") co_return;
-  Patience patience(worker.host, kReadPatienceDefault);
+  Patience patience(worker.host, OutageTolerated());
   co_await SendBody(worker, reply.stream(), body, unsent.body_offset, body.bytes(), patience);
 }
 
@@ -192,7 +192,7 @@ Task<MemoryPool::Grant> TakeShowingLife(WorkerContext& worker, size_t bytes, Cha
   Signal taken;
   TaskGroup taking(worker.host);
   taking.Spawn(TakeInto(worker.readers, bytes, grant, taken));
-  for (const Instant last = worker.host.Now() + kDefaultPatience; worker.host.Now() < last;) {
+  for (const Instant last = worker.host.Now() + kDefaultTimeout; worker.host.Now() < last;) {
     if (!grant) co_await WaitAtMost(worker.host, taken, kHolderSilenceMax / 4);
     if (grant) co_return std::move(*grant);
     co_await channel.SendSignOfLife();
@@ -210,7 +210,7 @@ Task<> SendPiece(Channel& channel, std::span<char> rest) {
 template <typename Strided>
 Task<> SendInFrames(WorkerContext& worker, StridedBody<Strided> body, Channel& channel) {
   co_await body.Prepare();
-  channel.set_patience(kFrameHoldPatience);
+  channel.set_timeout(kFrameHoldTimeout);
   uint64_t sent = 0;
   do {
     const MemoryPool::Grant grant = co_await TakeShowingLife(worker, body.buffer_bytes(), channel);
@@ -354,7 +354,7 @@ Task<> RecordService::SendDecoded(const pb::ReadDecoded& request, Caller caller)
   TableCache tables;
   const size_t buffer_bytes =
       std::clamp(worker.readers.capacity() / 16, PieceMeans::kMemoryBytesAmple, kMiB);
-  caller.channel.set_patience(kFrameHoldPatience);
+  caller.channel.set_timeout(kFrameHoldTimeout);
   while (offset < end) {
     const MemoryPool::Grant grant = co_await TakeShowingLife(worker, buffer_bytes, caller.channel);
     const size_t size = std::min(end - offset, EpochReader::RoomIn(grant.bytes(), placed.segment));

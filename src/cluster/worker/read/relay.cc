@@ -11,8 +11,8 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kKeptFor = 20s;
-constexpr Duration kKeptWhenFull = 5s;  // Its other ranks may be gone.
+constexpr Duration kKeptFor = 4 * kUpkeepPeriod;
+constexpr Duration kKeptWhenFull = kKeptFor / 4;  // Its other ranks may be gone.
 
 // Ranks read three bands ahead. With more than that waiting for most of their ranks, those have
 // drifted apart or do not exist, and fetching for them is a waste.

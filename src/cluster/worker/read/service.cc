@@ -13,7 +13,7 @@
 #include "runtime/base/shares.h"
 #include "runtime/base/task_group.h"
 #include "runtime/io/offload_gate.h"
-#include "runtime/net/lobby.h"
+#include "runtime/net/connection_limiter.h"
 
 namespace eshuf {
 namespace {
@@ -105,7 +105,7 @@ Task<> ServeReads(WorkerContext& worker, Listener& http_listener) {
   const uint64_t reads_max = ReadsMax(worker);
   ReadService service(epochs, reads_max);
   const HttpServerLimits limits{.body_bytes_max = 0,
-                                .connections_max = reads_max + kSeatsToSpare,
+                                .connections_max = reads_max + kSpareConnectionSlots,
                                 .newcomers_count_twice = worker.memory.serves_tls};
   const HttpHandler answer = std::bind_front(&ReadService::Answer, &service);
   TaskGroup parts(worker.host);

@@ -25,11 +25,11 @@ class EpochAccess {
   template <typename Reply, typename Request>
   Task<Reply> Ask(Request request) {
     const Semaphore::Permit turn =
-        co_await Within(worker_->host, kDefaultPatience, "coordinators", turns_.Acquire());
+        co_await Within(worker_->host, kDefaultTimeout, "coordinators", turns_.Acquire());
     co_return co_await worker_->coordinators.Ask<Reply>(request);
   }
 
-  // It uses this worker's own copies where it can, and does not wait out an outage.
+  // The reader uses this worker's own copies where it can, and does not wait out an outage.
   EpochReader Reader(JobId job, std::set<std::string> own_hosts = {});
 
   [[nodiscard]] WorkerContext& worker() const { return *worker_; }

@@ -33,6 +33,7 @@ void CheckCommits(const Evidence& evidence);
 void CheckLoggedTables(const Evidence& evidence);
 void CheckLance(const Evidence& evidence);
 void CheckJoinedParquet(const Evidence& evidence);
+void CheckRenames(const Evidence& evidence);
 
 // partitioned_tables.cc
 void CheckOnePartitioning(const Evidence& evidence);

@@ -10,6 +10,7 @@
 
 #include "records/files/storage.h"
 #include "records/format/file_names.h"
+#include "records/format/format_names.h"
 #include "records/format/parquet_header.h"
 #include "records/format/text/csv_header.h"
 #include "records/format/text/quoting.h"
@@ -27,6 +28,13 @@ constexpr size_t kSampleBytes = kMiB;
 bool IsTextTable(const pb::Format& format) {
   return format.extension() == "jsonl" || format.extension() == "csv" ||
          format.extension() == "tsv";
+}
+
+// Hive, Athena and Hadoop give a table's text no extension, and Spark's is `part-N.txt`.
+bool IsTextOfTable(const pb::Format& format, std::string_view path) {
+  if (IsTextTable(format)) return true;
+  return format.name() == "lines" &&
+         (ExtensionOf(path).empty() || LastComponent(path).starts_with("part-"));
 }
 
 // Hive writes the keys of folders in lower case, whatever the column is called.
@@ -63,10 +71,12 @@ bool HasColumn(const pb::Format& format, pb::InputFile file, std::string_view ke
   }
   file.set_accepted(true);  // Damage is for the file's reader to judge.
   const std::string sample = FirstBytesOf(file, kSampleBytes);
-  if (sample.find_first_not_of(kBlanks) == std::string::npos) return true;
-  // A TSV file is taken for lines until the user says that it has a header.
-  return format.name() == "jsonl" ? HasJsonKey(sample, key)
-                                  : NamesColumn(sample, Dialect::Parse("tsv"), key);
+  const size_t first = sample.find_first_not_of(kBlanks);
+  if (first == std::string::npos) return true;
+  // TSV, and any table without an extension, is taken for lines until the user names its format.
+  if (format.name() == "jsonl" || sample[first] == '{') return HasJsonKey(sample, key);
+  return NamesColumn(sample, Dialect::Parse("tsv"), key) ||
+         NamesColumn(sample, Dialect::Parse("csv"), key);
 }
 
 struct FolderColumn {
@@ -80,11 +90,11 @@ struct FolderColumn {
 // The columns that the folders hold and the records of text lack, by their keys.
 std::map<std::string, FolderColumn> LostColumns(std::span<const std::string> paths,
                                                 const Inputs& inputs) {
-  if (!IsTextTable(inputs.format)) return {};
   const Roots roots(paths);
   std::map<std::string, FolderColumn> columns;
   for (const pb::InputFile& file : inputs.files) {
     if (file.shard() || file.stream() || file.path().find('=') == std::string::npos) continue;
+    if (!IsTextOfTable(inputs.format, file.path())) continue;
     const size_t root_bytes = roots.Of(file.path()).size();
     for (auto folder = FolderOf(file.path()); !folder.empty(); folder = FolderOf(folder)) {
       const std::optional<Partition> partition = PartitionOf(folder);

@@ -4,7 +4,9 @@
 #include <array>
 #include <map>
 
+#include "records/files/in_parallel.h"
 #include "records/input/rules/checks.h"
+#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -22,6 +24,8 @@ struct Rule {
   void (*check)(const Evidence&);
   std::string_view when_to_allow;
 };
+
+constexpr size_t kFilesWorthThreads = 1000;
 
 constexpr std::string_view kReadAll = "To read them all";
 
@@ -49,6 +53,7 @@ constexpr std::array kRules = std::to_array<Rule>({
     {"common-first-row", Stage::kFormatKnown, Scope::kAll, CheckCommonFirstRow,
      "If it is a record"},
     {"joined-parquet", Stage::kFootersRead, Scope::kAll, CheckJoinedParquet, "If it is one file"},
+    {"unused-rename", Stage::kFootersRead, Scope::kAll, CheckRenames, "To read that column"},
     {"lost-partitions", Stage::kFootersRead, Scope::kAll, CheckPartitionsAboveParquet,
      "To go without it"},
     {"lost-partitions", Stage::kPartListed, Scope::kAll, CheckPartitionsOfPart, "To go without it"},
@@ -81,8 +86,10 @@ std::optional<Error> RefusalBy(const Rule& rule, Sets sets, Evidence evidence) t
   }
   return std::nullopt;
 } catch (const BrokenRule& finding) {
-  return Error(ErrorKind::kInvalid, "{}. {}, add --allow {}{}", finding.what(), rule.when_to_allow,
-               rule.name, rule.scope == Scope::kAll ? "" : " or --several-sets");
+  ErrorCode code = codes::kRefusedInput;
+  code.rule = rule.name;
+  return Error(code, "{}. {}, add --allow {}{}", finding.what(), rule.when_to_allow, rule.name,
+               rule.scope == Scope::kAll ? "" : " or --several-sets");
 } catch (const Error& error) {
   return error;  // A check that cannot read what it needs must not stop a repair either.
 }
@@ -100,9 +107,19 @@ std::vector<std::string> RuleNames() {
 void Inspect(Stage stage, const RuleOptions& options, Evidence evidence, Inputs& inputs) {
   if (options.mode == RuleOptions::Mode::kOff) return;
   evidence.inputs = &inputs;
+  std::vector<const Rule*> due;
   for (const Rule& rule : kRules) {
-    if (inputs.refusal || rule.stage != stage || IsAllowed(rule, options)) continue;
-    inputs.refusal = RefusalBy(rule, options.sets, evidence);
+    if (!inputs.refusal && rule.stage == stage && !IsAllowed(rule, options)) due.push_back(&rule);
+  }
+  const size_t at_once = inputs.files.size() < kFilesWorthThreads ? 1 : options.threads;
+  for (size_t begin = 0; begin < due.size() && !inputs.refusal; begin += at_once) {
+    std::vector<std::optional<Error>> refusals(std::min(at_once, due.size() - begin));
+    InParallel(refusals.size(), at_once, [&](size_t index) {
+      refusals[index] = RefusalBy(*due[begin + index], options.sets, evidence);
+    });
+    const auto first =
+        std::ranges::find_if(refusals, [](const auto& one) { return one.has_value(); });
+    if (first != refusals.end()) inputs.refusal = *first;
   }
   if (inputs.refusal && options.mode == RuleOptions::Mode::kRefuse) throw Error(*inputs.refusal);
 }

@@ -26,6 +26,7 @@ struct RuleOptions {
   Mode mode = Mode::kRefuse;
   Sets sets = Sets::kOne;
   std::vector<std::string> allowed{};  // Names of rules.
+  unsigned threads = 1;                // Each may take as much memory as the list of files does.
 };
 
 std::vector<std::string> RuleNames();

@@ -24,8 +24,7 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kAnswerAfter = 1s;
-constexpr Duration kAccessCheckPeriod = 1s;
+constexpr FixedDuration kAccessCheckPeriod = 1s;
 constexpr size_t kIdBytesMax = 128;
 
 // A run takes some 400 bytes for each shard. Those of a team that have more than this take turns.
@@ -33,7 +32,16 @@ constexpr uint64_t kShardsFew = 50'000;
 
 // An outcome waits this long for its caller. Once it is told, nothing is remembered, so the next
 // request has all shards read again.
-constexpr Duration kOutcomeKept = 24h;
+constexpr FixedDuration kOutcomeKept = 24h;
+
+// The folder's claim and card follow from the shards' schema, and only Arrow can make that of
+// several.
+void RequireSettledSchema(const pb::Format& format) {
+  if (!IsParquet(format) || ParseParquetHeader(format.header()).settled()) return;
+  throw Error(ErrorKind::kInvalid,
+              "workers write no Parquet whose parts or datasets differ in their schemas: use "
+              "`eshuf export` without --by-workers");
+}
 
 class Exports {
  public:
@@ -44,7 +52,7 @@ class Exports {
     const nlohmann::json body = call.Json();
     CheckFields(body, {"path", "compress", "id"});
     const CommittedEpoch epoch = co_await reads_->epochs.Find(call);
-    RequireServedShards(epoch.layout->epoch().format().name());
+    RequireSettledSchema(epoch.layout->epoch().format());
     const Key key = co_await KeyOf(call, body, epoch.job);
     std::erase_if(runs_, [&](const auto& each) {
       return each.second->outcome && host.Now() - each.second->ended_at > kOutcomeKept;
@@ -52,13 +60,13 @@ class Exports {
 
     const bool may_be_older = key.id.empty() && runs_.contains(key);
     std::shared_ptr<Run> run = JoinOrStart(key, epoch, call, {});
-    if (!run->outcome) co_await WaitAtMost(host, run->ended, kAnswerAfter);
+    if (!run->outcome) co_await WaitAtMost(host, run->ended, kSlowPoll);
     if (may_be_older && run->outcome && run->outcome->ok()) {
       Forget(key, *run);
       run = JoinOrStart(key, epoch, call, run->state.whole);
       // For the next request this run would be too old again, so a mere look is awaited.
       while (!run->outcome && !run->state.takes_long) {
-        co_await WaitAtMost(host, run->ended, kAnswerAfter);
+        co_await WaitAtMost(host, run->ended, kSlowPoll);
       }
     }
     if (run->outcome) Forget(key, *run);
@@ -121,7 +129,7 @@ class Exports {
     nlohmann::json status{
         {"state", "running"}, {"bytes", bytes}, {"bytes_done", run.state.bytes_done}};
     if (run.outcome) status["state"] = run.outcome->ok() ? "done" : "failed";
-    if (run.outcome && !run.outcome->ok()) status["error"] = run.outcome->error().what();
+    if (run.outcome && !run.outcome->ok()) status.update(JsonOf(run.outcome->error()));
     if (!run.outcome && !run.state.waiting_for.empty())
       status["waiting_for"] = run.state.waiting_for;
     return status;

@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/coordinator/membership/hanging_disks.h"
 #include "cluster/protocol/export_limits.h"
 #include "cluster/protocol/timing.h"
 #include "cluster/reader/patience.h"
@@ -21,22 +22,24 @@ namespace eshuf {
 namespace {
 
 constexpr size_t kCausesToldMax = 3;
-constexpr Duration kWorkerPatience = 5s;
 
 uint64_t SlotsOf(const Member& worker) {
   return ExportsAtOnce(worker.heartbeat.memory_bytes(), worker.heartbeat.cores());
 }
 
-std::string WhatHoldsUp(const Member& worker, const pb::ExportProgress& told) {
+std::string WhatHoldsUp(const Membership& membership, const Member& worker,
+                        const pb::ExportProgress& told) {
   const std::string& name = worker.heartbeat.name();
   if (worker.heartbeat.disk_stalls()) return fmt::format("the disk of {}, which hangs", name);
   if (!told.waiting_for().empty()) return fmt::format("{}, on {}", told.waiting_for(), name);
+  if (std::string disks = DisksThatHang(membership, /*work_moves=*/false); !disks.empty())
+    return disks;
   return fmt::format("the output folder or the records' holders to answer {}", name);
 }
 
 // A rebuild is then as stuck as the export, and is no reason to wait longer.
-bool AllDisksStall(const Roster& roster) {
-  const std::vector<const Member*> workers = roster.Usable();
+bool AllDisksStall(const Membership& membership) {
+  const std::vector<const Member*> workers = membership.Usable();
   const auto stalls = [](const Member* worker) { return worker->heartbeat.disk_stalls(); };
   return !workers.empty() && std::ranges::all_of(workers, stalls);
 }
@@ -117,16 +120,16 @@ Task<> ExportRun::ProveShared() {
   co_await fleet_.host.Offload([&] { marker_ = PutMarker(folder_); });
   pb::FindMarker find;
   find.set_path(marker_);
-  const Instant deadline = fleet_.host.Now() + kReadPatienceDefault;
+  const Instant deadline = fleet_.host.Now() + OutageTolerated();
   std::string doubt = "no other machine answers, and those that are gone have not been drained";
   for (bool told = false; !IsOnlyMachine(); told = true) {
     const std::string here = ThisMachine();
     std::set<std::string> asked{here};
-    for (const Member* const worker : fleet_.roster.Unstuck()) {
+    for (const Member* const worker : fleet_.membership.Unstuck()) {
       const std::string machine = worker->machine();
       if (fleet_.host.Now() > deadline || !asked.insert(machine).second) continue;
       const auto found =
-          co_await Try(fleet_.rpc.Ask<pb::ExportProgress>(worker->peer(), find, kWorkerPatience));
+          co_await Try(fleet_.rpc.Ask<pb::ExportProgress>(worker->peer(), find, kCallTimeout));
       if (found.ok()) co_return;
       doubt = fmt::format("{}: {}", machine, found.error().what());
     }
@@ -144,7 +147,7 @@ Task<> ExportRun::ProveShared() {
 // Several names that share a host are one machine.
 std::string ExportRun::ThisMachine() const {
   const std::string& given = reads_->coordinator.options.machine;
-  for (const auto& [name, worker] : fleet_.roster.ByName()) {
+  for (const auto& [name, worker] : fleet_.membership.ByName()) {
     if (worker->site.machine == given) return worker->machine();
   }
   return given;
@@ -152,8 +155,8 @@ std::string ExportRun::ThisMachine() const {
 
 // Machines that are silent count.
 bool ExportRun::IsOnlyMachine() const {
-  const std::vector<const Member*> usable = fleet_.roster.Usable();
-  return fleet_.roster.MachinesInAll() == 1 &&
+  const std::vector<const Member*> usable = fleet_.membership.Usable();
+  return fleet_.membership.MachinesInAll() == 1 &&
          std::ranges::count(usable, ThisMachine(), &Member::machine) > 0;
 }
 
@@ -189,7 +192,7 @@ Task<> ExportRun::ForEachShard(Work work, const std::vector<uint64_t>& shards) {
   }
   // Slots that have a shard of their own begin first, so that no other takes it.
   std::vector<std::tuple<int64_t, uint64_t, WorkerId>> slots;
-  for (const Member* const worker : fleet_.roster.Usable()) {
+  for (const Member* const worker : fleet_.membership.Usable()) {
     for (size_t slot = 0; slot < SlotsOf(*worker); ++slot) {
       slots.emplace_back(held[worker->id()]--, fleet_.host.Random(), worker->id());
     }
@@ -246,7 +249,8 @@ Task<> ExportRun::Delegate(Work work, uint64_t shard, WorkerId preferred) {
       }
     }
     RequireWillingWorker();
-    if (reads_->rebuilder.IsRebuilding(JobId(epoch_.job.id())) && !AllDisksStall(fleet_.roster)) {
+    if (reads_->rebuilder.IsRebuilding(JobId(epoch_.job.id())) &&
+        !AllDisksStall(fleet_.membership)) {
       last_progress_ = fleet_.host.Now();
       state_->waiting_for = "lost records to be rebuilt";
     }
@@ -254,7 +258,7 @@ Task<> ExportRun::Delegate(Work work, uint64_t shard, WorkerId preferred) {
         worker == nullptr &&
         std::ranges::any_of(loads_, [](const auto& on) { return on.second.shards > 0; });
     if (!waits_its_turn) NoteWait(fmt::format("a worker that can go on ({})", cause));
-    if (!waits_its_turn && fleet_.host.Now() - last_progress_ > kReadPatienceDefault) {
+    if (!waits_its_turn && fleet_.host.Now() - last_progress_ > OutageTolerated()) {
       throw Error(ErrorKind::kUnavailable, "the export stands still ({}); repeat it to go on",
                   cause);
     }
@@ -272,20 +276,21 @@ Task<> ExportRun::Ask(const Member& worker, Work work, uint64_t shard, Progress&
   request.set_marker(marker_);
   request.set_index_offset(output_->IndexOffset(shard));
   *request.mutable_bearer() = bearer_;
-  RpcClient::Call call = co_await fleet_.rpc.Open(worker.peer(), kWorkerPatience);
+  RpcClient::Call call = co_await fleet_.rpc.Open(worker.peer(), kCallTimeout);
   co_await call->Send(request);
   pb::ExportProgress told;
   // If no other disk is better, this one gets the export's patience, which no attempt renews.
   Instant disk_answered = last_progress_;
   for (Instant moved = fleet_.host.Now(); !told.done();) {
     if (!worker.heartbeat.disk_stalls()) disk_answered = fleet_.host.Now();
-    if (worker.stuck() ? fleet_.host.Now() - moved > kWorkerPatience
-                       : fleet_.host.Now() - disk_answered > kReadPatienceDefault) {
+    if (worker.stuck() ? fleet_.host.Now() - moved > kCallTimeout
+                       : fleet_.host.Now() - disk_answered > OutageTolerated()) {
       throw Error(ErrorKind::kUnavailable, "its disk hangs");
     }
     co_await call->Receive(told);
     if (told.bytes() != progress.bytes) disk_answered = moved = fleet_.host.Now();
-    if (fleet_.host.Now() - moved > kExportStandstill) NoteWait(WhatHoldsUp(worker, told));
+    if (fleet_.host.Now() - moved > kExportStandstill)
+      NoteWait(WhatHoldsUp(fleet_.membership, worker, told));
     state_->bytes_done += told.bytes() - std::exchange(progress.bytes, told.bytes());
     if (progress.bytes <= progress.bytes_most) continue;
     progress.bytes_most = progress.bytes;
@@ -320,11 +325,11 @@ Task<bool> ExportRun::IsFaultOfShard(Work work, uint64_t shard, Error fault) {
 
 // Workers may have been refused for different causes, of which only one need be the real one.
 void ExportRun::RequireWillingWorker() {
-  std::map<std::string, ErrorKind> causes;
-  for (const Member* const worker : fleet_.roster.Usable()) {
+  std::map<std::string, ErrorCode> causes;
+  for (const Member* const worker : fleet_.membership.Usable()) {
     const std::optional<Error>& refusal = loads_[worker->id()].refusal;
     if (!refusal) return;
-    if (causes.size() < kCausesToldMax) causes.emplace(refusal->what(), refusal->kind());
+    if (causes.size() < kCausesToldMax) causes.emplace(refusal->what(), refusal->code());
   }
   if (causes.empty()) return;
   throw Error(causes.begin()->second, "{}", fmt::join(std::views::keys(causes), "; "));
@@ -343,16 +348,16 @@ WorkerId ExportRun::HolderOf(uint64_t shard) const {
   if (const std::optional<int> segment = layout.segments().AtByte(middle)) {
     const pb::Segment there = epoch_.document->item(*segment);
     for (const WorkerId holder : HoldersOf(there.blob())) {
-      if (fleet_.roster.IsLive(holder)) return holder;
+      if (fleet_.membership.IsLive(holder)) return holder;
     }
   }
   return {};
 }
 
 const Member* ExportRun::ChooseWorker(WorkerId preferred) {
-  const Member* const own = fleet_.roster.Find(preferred);
+  const Member* const own = fleet_.membership.Find(preferred);
   if (own != nullptr && IsFree(*own)) return own;
-  const std::vector<const Member*> usable = fleet_.roster.Usable();
+  const std::vector<const Member*> usable = fleet_.membership.Usable();
   const uint64_t start = fleet_.host.Random();
   for (size_t i = 0; i < usable.size(); ++i) {
     const Member* const member = usable[(start + i) % usable.size()];

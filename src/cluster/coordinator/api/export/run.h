@@ -22,7 +22,7 @@ struct ExportState {
   // For each shard, the stamp that its file had when it was known to be whole, or 0.
   std::vector<uint64_t> whole;
   uint64_t bytes_done = 0;
-  bool takes_long = false;  // It waits for its turn, or has found a shard to read or to write.
+  bool takes_long = false;  // The export waits for its turn, or has a shard to read or write.
   std::string waiting_for;  // For people, while nothing moves.
 };
 
@@ -83,7 +83,7 @@ class ExportRun {
   std::optional<SharedOutput> output_;
   Instant last_progress_;
   std::map<WorkerId, Load> loads_;
-  std::string marker_;  // Its path, once this try has written it. S3 has no mounts, and needs none.
+  std::string marker_;  // The marker's path, once written. S3 has no mounts, and needs none.
 };
 
 }  // namespace eshuf

@@ -6,6 +6,7 @@
 
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_blocks.h"
+#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 
@@ -56,11 +57,11 @@ const pb::Blob& DocumentOf(const StoredDataset& upload, const pb::PartRecord& pa
 }
 
 uint32_t CopiesOfBlocks(const CoordinatorContext& coordinator, bool cached) {
-  return cached ? 1 : coordinator.fleet.roster.CopiesOwed(coordinator.options.DocumentCopies());
+  return cached ? 1 : coordinator.fleet.membership.CopiesOwed(coordinator.options.DocumentCopies());
 }
 
-std::pair<WorkerMemory, WorkerMemory> MemoryRange(const Roster& roster) {
-  const std::vector<const Member*> workers = roster.Usable();
+std::pair<WorkerMemory, WorkerMemory> MemoryRange(const Membership& membership) {
+  const std::vector<const Member*> workers = membership.Usable();
   if (workers.empty()) throw Error(ErrorKind::kUnavailable, "the cluster has no running worker");
   const auto [least, most] = std::ranges::minmax(
       workers, {}, [](const Member* worker) { return worker->heartbeat.memory_bytes(); });
@@ -71,7 +72,7 @@ Task<pb::SealReply> ArrivedPart(CoordinatorContext& coordinator, const StoredDat
                                 uint32_t index) {
   Datasets& datasets = coordinator.catalog.datasets;
   const std::optional<pb::PartRecord> part = co_await datasets.Part(OwnerId(upload->id()), index);
-  if (!part) throw Error(ErrorKind::kNotFound, "dataset {} was removed", upload->name());
+  if (!part) throw Error(codes::kNoDataset, "dataset {} was removed", upload->name());
   pb::SealReply reply;
   CHECK(reply.mutable_summary()->ParseFromString(part->fingerprint()));
   reply.set_parts_missing(upload->parts() - co_await datasets.CountParts(OwnerId(upload->id())));

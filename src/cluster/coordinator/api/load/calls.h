@@ -37,7 +37,7 @@ const pb::Blob& DocumentOf(const StoredDataset& upload, const pb::PartRecord& pa
 uint32_t CopiesOfBlocks(const CoordinatorContext& coordinator, bool cached);
 
 // The least and the most that a worker has. Throws kUnavailable if none takes data.
-std::pair<WorkerMemory, WorkerMemory> MemoryRange(const Roster& roster);
+std::pair<WorkerMemory, WorkerMemory> MemoryRange(const Membership& membership);
 
 // What is recorded of a part that has arrived.
 Task<pb::SealReply> ArrivedPart(CoordinatorContext& coordinator, const StoredDataset& upload,

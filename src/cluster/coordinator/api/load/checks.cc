@@ -10,6 +10,7 @@
 #include "cluster/coordinator/replicas/survey.h"
 #include "cluster/protocol/load_blocks.h"
 #include "cluster/protocol/worker_state.h"
+#include "records/format/selection.h"
 #include "records/input/input.h"
 #include "runtime/base/bytes.h"
 
@@ -18,8 +19,8 @@ namespace {
 
 constexpr int kHomeRounds = 8;
 
-bool IsLost(const Copies& found, const Roster& roster) {
-  const auto is_replaced = [&](WorkerId id) { return roster.IsReplaced(id); };
+bool IsLost(const Copies& found, const Membership& membership) {
+  const auto is_replaced = [&](WorkerId id) { return membership.IsReplaced(id); };
   return !found.readable() && found.away.empty() && std::ranges::all_of(found.gone, is_replaced);
 }
 
@@ -63,9 +64,9 @@ class HomeChoice {
 };
 
 // A slow holder is waited for if no other machine could take its place.
-Duration PatienceFor(const Roster& roster, uint32_t copies) {
-  constexpr Duration kIfIrreplaceable = 40s;
-  return roster.MachinesWritable() == copies ? kIfIrreplaceable : 0s;
+Duration TimeoutFor(const Membership& membership, uint32_t copies) {
+  constexpr Duration kIfIrreplaceable = 2 * kRestartMax / 3;
+  return membership.MachinesWritable() == copies ? kIfIrreplaceable : 0s;
 }
 
 }  // namespace
@@ -90,6 +91,7 @@ void PartJoiner::Add(const pb::PartRecord& part, const PackedDataset& piece) {
   if (part.contents().records() > 0) note(part.contents().fingerprint(), "the same records");
 
   if (!rest_.has_format()) *rest_.mutable_format() = rest.format();
+  RequireOneSelection(rest_.format(), rest.format());
   *rest_.mutable_format() = JoinFormats(rest_.format(), rest.format());
   rest_.mutable_files()->MergeFrom(rest.files());
   rest_.mutable_keys()->MergeFrom(rest.keys());
@@ -120,7 +122,7 @@ Task<> NoteShortBlobs(Fleet fleet, BlobList blobs, ReceiptStates states, uint32_
     return found == states.end() || found->second == StateOf(member.heartbeat);
   };
   const Survey survey =
-      co_await Survey::Recall(fleet, blobs, has_shown, PatienceFor(fleet.roster, copies));
+      co_await Survey::Recall(fleet, blobs, has_shown, TimeoutFor(fleet.membership, copies));
   const auto is_short = [copies](const BlobGroup& group, const Copies& found) {
     return CountListed(group.blob, found.good) < copies;
   };
@@ -130,7 +132,7 @@ Task<> NoteShortBlobs(Fleet fleet, BlobList blobs, ReceiptStates states, uint32_
     const pb::Blob blob = survey.BlobAt(number);
     const Copies found = survey.Of(blob);
     const std::vector<WorkerId> readable = found.Readable();
-    if (IsLost(found, fleet.roster)) reply.add_lost(blob.name());
+    if (IsLost(found, fleet.membership)) reply.add_lost(blob.name());
     pb::Blob& doubted = *reply.add_doubted();
     doubted.set_name(blob.name());
     for (const WorkerId holder : HoldersOf(blob)) {
@@ -147,7 +149,7 @@ Task<> RequireCopies(Fleet fleet, BlobList blobs, std::string dataset) {
     if (!found.readable() && !lacking) lacking = group.blob;
   });
   if (!lacking) co_return;
-  const bool lost = IsLost(survey.Of(*lacking), fleet.roster);
+  const bool lost = IsLost(survey.Of(*lacking), fleet.membership);
   throw Error(lost ? ErrorKind::kConflict : ErrorKind::kUnavailable,
               "dataset {0} was added before, but some of it {1}. {2}", dataset,
               lost ? "has been lost" : "is only on workers that cannot give it",
@@ -156,9 +158,9 @@ Task<> RequireCopies(Fleet fleet, BlobList blobs, std::string dataset) {
                   : "Repeat its parts to repair it");
 }
 
-std::vector<WorkerId> WorkersWhere(const Roster& roster, bool drained) {
+std::vector<WorkerId> WorkersWhere(const Membership& membership, bool drained) {
   std::vector<WorkerId> workers;
-  for (const auto& [id, member] : roster.members()) {
+  for (const auto& [id, member] : membership.members()) {
     if (member.live && (member.duty == Duty::kDrained) == drained) workers.push_back(id);
   }
   return workers;
@@ -166,13 +168,13 @@ std::vector<WorkerId> WorkersWhere(const Roster& roster, bool drained) {
 
 Task<> RequireAllCopies(Fleet fleet, BlobList blobs, WorkerTest has_shown, uint32_t copies,
                         std::string dataset, std::optional<uint32_t> part) {
-  if (std::vector drained = WorkersWhere(fleet.roster, /*drained=*/true); !drained.empty()) {
+  if (std::vector drained = WorkersWhere(fleet.membership, /*drained=*/true); !drained.empty()) {
     const ShownCopies shown = co_await ShownCopies::Of(fleet.host, blobs);
     std::erase_if(drained, [&](WorkerId worker) { return !shown.listed().contains(worker); });
     co_await TestDisks(fleet, std::move(drained));
   }
   const Survey survey = co_await Survey::Recall(fleet, blobs, std::move(has_shown),
-                                                PatienceFor(fleet.roster, copies));
+                                                TimeoutFor(fleet.membership, copies));
   const auto is_short = [copies](const BlobGroup& /*group*/, const Copies& found) {
     return found.good.size() < copies;
   };
@@ -189,7 +191,7 @@ Task<> RequireAllCopies(Fleet fleet, BlobList blobs, WorkerTest has_shown, uint3
     }
   });
   if (fewest == copies) co_return;
-  if (const std::string wait = fleet.roster.WaitFor(copies); !wait.empty()) {
+  if (const std::string wait = fleet.membership.WaitFor(copies); !wait.empty()) {
     throw Error(ErrorKind::kUnavailable, "the load needs {}", wait);
   }
   if (unreadable) co_await RequireCopies(fleet, BlobList(*unreadable), dataset);

@@ -49,7 +49,7 @@ Task<> NoteShortBlobs(Fleet fleet, BlobList blobs, ReceiptStates states, uint32_
 // kConflict if no holder of one can ever give it.
 Task<> RequireCopies(Fleet fleet, BlobList blobs, std::string dataset);
 
-std::vector<WorkerId> WorkersWhere(const Roster& roster, bool drained);
+std::vector<WorkerId> WorkersWhere(const Membership& membership, bool drained);
 
 // For the parts of an upload, which may have lost copies since they arrived. Throws kUnavailable
 // until the healer has put each blob on `copies` machines again, and kConflict if it never can.

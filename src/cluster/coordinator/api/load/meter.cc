@@ -12,13 +12,12 @@ namespace {
 
 constexpr size_t kAskedAtOnce = 64;
 constexpr int kPartsInAMessage = 4096;
-constexpr Duration kPatience = 2s;
-constexpr Duration kWaitMax = 200ms;
+constexpr Duration kWaitMax = kPingTimeout / 5;
 
 // The pause after a count grows with what the count costs.
-constexpr Duration kPauseForEachWorker = 10ms;
+constexpr FixedDuration kPauseForEachWorker = 10ms;
 constexpr int kPauseForTimeTaken = 4;
-constexpr Duration kPauseMax = 30s;
+constexpr Duration kPauseMax = 6 * kUpkeepPeriod;
 
 // For the lists and checksums of a tiny upload.
 constexpr uint64_t kSlackBytes = 128 * kKiB;
@@ -33,7 +32,7 @@ Task<> AskWorker(RpcClient& rpc, pb::Peer worker, pb::CountLoaded of_upload,
       request.add_wanted(next->first.first);
       request.add_loads(next->first.second);
     }
-    const auto loaded = co_await rpc.Ask<pb::LoadedBytes>(worker, request, kPatience);
+    const auto loaded = co_await rpc.Ask<pb::LoadedBytes>(worker, request, kLookupTimeout);
     for (const uint64_t of_load : loaded.of_wanted()) (answered++)->second = of_load;
   }
 }
@@ -63,7 +62,7 @@ Task<> UploadMeter::Count(OwnerId upload, uint32_t parts) {
   Host& host = coordinator_->host;
   Reading& reading = readings_[upload];  // It is not erased before it is due again.
   const Instant began = host.Now();
-  std::vector<const Member*> workers = coordinator_->fleet.roster.Usable();
+  std::vector<const Member*> workers = coordinator_->fleet.membership.Usable();
   std::erase_if(workers, [](const Member* one) { return one->disk_fails(); });
   std::set<WorkerId> present;
   for (const Member* worker : workers) {

@@ -27,9 +27,22 @@ class UploadMeter {
   // due, and waits a moment for it. What earlier loads have left is the healer's to delete.
   Task<uint64_t> BytesToCharge(Load load, const pb::UploadRequest& request, uint32_t parts);
 
+  struct Charge {
+    uint64_t bytes = 0;
+    uint64_t quota_bytes = 0;
+    bool operator==(const Charge&) const = default;
+  };
+
+  // The last charge of this load that the quota had room for. It needs no second check, since
+  // whatever else takes room counts the load's bytes, or ends the load.
+  Charge& LastAllowed(Load load) {
+    return readings_[load.upload].loads[{load.part, load.incarnation}].allowed;
+  }
+
  private:
   struct Tally {
     uint64_t bytes = 0;
+    Charge allowed;
     Instant wanted;
     bool cached = false;
 
@@ -40,7 +53,7 @@ class UploadMeter {
     Instant next_due;  // Far off while the workers are being asked.
     std::map<std::pair<uint32_t, uint64_t>, Tally> loads;  // By part and incarnation.
     std::optional<Instant> last_count;
-    std::set<WorkerId> present;  // Those that took data then.
+    std::set<WorkerId> present;  // The workers that took data at the last count.
   };
 
   Task<> Count(OwnerId upload, uint32_t parts);

@@ -14,11 +14,11 @@ constexpr size_t kOffersKept = 32;
 }  // namespace
 
 std::string WorkerOffers::Complete(pb::UploadGrant grant, uint64_t known) {
-  const Roster& roster = coordinator_->fleet.roster;
+  const Membership& membership = coordinator_->fleet.membership;
   // A disk that stalls may only be slow, so a load that needs it still tries it.
-  const bool with_failing_disks = roster.MachinesWritable() < grant.copies();
-  uint64_t mark = roster.MarkOfUsable() + (with_failing_disks ? 2 : 0);
-  for (const Member* member : roster.Usable()) mark += 4 * StateOf(member->heartbeat);
+  const bool with_failing_disks = membership.MachinesWritable() < grant.copies();
+  uint64_t mark = membership.MarkOfUsable() + (with_failing_disks ? 2 : 0);
+  for (const Member* member : membership.Usable()) mark += 4 * StateOf(member->heartbeat);
   mark |= 1;
   grant.set_workers_mark(mark);
   std::string bytes = grant.SerializeAsString();
@@ -32,7 +32,7 @@ const std::string& WorkerOffers::FieldsOf(uint64_t mark, OwnerId upload, bool wi
   if (kept != latest_.end()) return kept->fields;
   const LoadProofs proofs(coordinator_->options.secret, upload);
   pb::UploadGrant grant;
-  for (const Member* member : coordinator_->fleet.roster.Usable()) {
+  for (const Member* member : coordinator_->fleet.membership.Usable()) {
     if (member->disk_fails() && !with_failing_disks) {
       *grant.add_only_readable() = member->peer();
       continue;
@@ -42,6 +42,7 @@ const std::string& WorkerOffers::FieldsOf(uint64_t mark, OwnerId upload, bool wi
     worker.set_rack(member->heartbeat.rack());
     worker.set_state(StateOf(member->heartbeat));
     worker.set_stuck(member->stuck());
+    worker.set_free_bytes(member->heartbeat.disk_free_bytes());
     worker.set_units_at_once(
         UnitsAtOnce({member->heartbeat.memory_bytes()}, member->heartbeat.cores()));
     *worker.mutable_address()->mutable_peer() = member->peer();

@@ -12,7 +12,7 @@
 #include "cluster/coordinator/api/load/calls.h"
 #include "cluster/coordinator/api/load/checks.h"
 #include "cluster/coordinator/catalog/answers.h"
-#include "cluster/coordinator/context/shelf_keeper.h"
+#include "cluster/coordinator/context/mirror_keeper.h"
 #include "cluster/coordinator/documents/steps.h"
 #include "cluster/coordinator/holdings/top_up.h"
 #include "cluster/coordinator/replicas/held_blobs.h"
@@ -22,8 +22,10 @@
 #include "cluster/protocol/digests.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_blocks.h"
+#include "records/format/selection.h"
 #include "records/input/input.h"
 #include "runtime/base/bytes.h"
+#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -67,16 +69,16 @@ Task<pb::DatasetContents> Save(CoordinatorContext& coordinator, OwnerId upload,
   contents.set_has_source(HasSource(dataset->rest()));
   const uint32_t copies = coordinator.options.DocumentCopies();
   const uint32_t owed = CopiesOfBlocks(coordinator, cached);
-  if (const std::string wait = coordinator.fleet.roster.WaitFor(owed); !wait.empty()) {
+  if (const std::string wait = coordinator.fleet.membership.WaitFor(owed); !wait.empty()) {
     throw Error(ErrorKind::kUnavailable, "the load needs {}", wait);
   }
   *contents.mutable_document() =
       co_await SaveDocument(coordinator.fleet, upload, dataset->pieces(), copies, owed);
-  Shelves& shelves = coordinator.documents.shelves();
-  co_await shelves.Keep(contents.document(), cached);
+  DocumentMirrors& mirrors = coordinator.documents.mirrors();
+  co_await mirrors.Keep(contents.document(), cached);
   *contents.mutable_format() = dataset->rest().format();
   for (const pb::Blob& keys : dataset->rest().keys()) {
-    if (AreKeysShelved(contents)) co_await shelves.Keep(keys, cached);
+    if (AreKeysMirrored(contents)) co_await mirrors.Keep(keys, cached);
   }
   contents.set_copies(coordinator.options.copies);
   contents.set_files(dataset->rest().files().size());
@@ -102,7 +104,7 @@ Task<std::shared_ptr<const PackedDataset>> FetchPart(CoordinatorContext& coordin
     list = co_await Try(LoadBytes(coordinator.fleet, blob));
     if (!list.ok()) co_return nullptr;
   }
-  const WorkerMemory memory = MemoryRange(coordinator.fleet.roster).second;
+  const WorkerMemory memory = MemoryRange(coordinator.fleet.membership).second;
   auto [dataset, states] =
       co_await CheckList(coordinator.host, list.value(), request.format(), secret, upload, memory);
   const bool cached = request.upload().cache();
@@ -125,6 +127,7 @@ Task<> RequireJoinable(Datasets& datasets, const StoredDataset& upload, uint32_t
                 "part {} was added {} --cache, and all parts must agree on that", one->index(),
                 one->contents().cached() ? "with" : "without");
   }
+  if (one->index() != index) RequireOneSelection(one->contents().format(), summary.format());
   std::vector<pb::PartRecord> others = {*one};
   pb::Format format = summary.format();
   if (upload->parts() <= kPartsComparedMax ||
@@ -150,7 +153,7 @@ Task<> Record(CoordinatorContext& coordinator, const pb::TeamRecord& team,
   if (co_await catalog.datasets.Part(load.upload, load.part)) {
     co_return co_await catalog.loads.End(load);
   }
-  co_await coordinator.fleet.roster.DrainsKnown();
+  co_await coordinator.fleet.membership.DrainsKnown();
   co_await RequireRootsOfLoad(coordinator, team.name(), *dataset, summary.cached());
   if (summary.cached())
     co_await RequireSeenByAll(coordinator, team.name(), dataset->rest().files());
@@ -198,25 +201,25 @@ Task<> RequireStillWhole(CoordinatorContext& coordinator, const StoredDataset& d
   pb::DatasetContents contents = dataset->contents();
   if (!dataset->has_contents()) {
     const auto arrived = co_await coordinator.catalog.datasets.Part(OwnerId(dataset->id()), part);
-    if (!arrived) throw Error(ErrorKind::kNotFound, "dataset {} was removed", dataset->name());
+    if (!arrived) throw Error(codes::kNoDataset, "dataset {} was removed", dataset->name());
     contents = arrived->contents();
   }
   if (contents.cached() || contents.in_place()) co_return;
-  co_await coordinator.fleet.roster.Settled();
+  co_await coordinator.fleet.membership.Settled();
   const pb::Blob& document = contents.document();
   BlobList blobs(co_await OrUnavailable(coordinator.documents.Dataset(document)));
   blobs.Append(BlobList(document));
-  const WorkerTest has_shown = HasShown(coordinator.fleet.roster, document);
+  const WorkerTest has_shown = HasShown(coordinator.fleet.membership, document);
   const uint32_t owed = CopiesOfBlocks(coordinator, /*cached=*/false);
   const auto only = dataset->parts() > 1 ? std::optional(part) : std::nullopt;
   const Result<> whole = co_await Try(RequireAllCopies(coordinator.fleet, std::move(blobs),
                                                        has_shown, owed, dataset->name(), only));
   // The healer would wait for a maintenance to end. The client asks again, and finds the copies.
-  const Roster& roster = coordinator.fleet.roster;
-  if (whole.Is(ErrorKind::kUnavailable) && !roster.maintenance().empty() &&
-      roster.MachinesWritable() >= owed) {
-    const auto is_outdated = [&roster, then = roster.generation()] {
-      return roster.generation() != then;
+  const Membership& membership = coordinator.fleet.membership;
+  if (whole.Is(ErrorKind::kUnavailable) && !membership.maintenance().empty() &&
+      membership.MachinesWritable() >= owed) {
+    const auto is_outdated = [&membership, then = membership.generation()] {
+      return membership.generation() != then;
     };
     (void)co_await Try(TopUp(coordinator, HoldingOf(dataset), owed, is_outdated));
   }
@@ -230,7 +233,7 @@ Task<HttpResponse> SealPart(CoordinatorContext& coordinator, const ApiCall& call
   CheckFormat(request.format());
   const uint32_t index = request.upload().part();
   Datasets& datasets = coordinator.catalog.datasets;
-  co_await coordinator.fleet.roster.Settled();
+  co_await coordinator.fleet.membership.Settled();
   const StoredDataset upload = co_await FindUpload(coordinator, call.caller, request.upload());
   pb::SealReply refusal;
   refusal.set_copies_missing(true);
@@ -255,7 +258,7 @@ Task<HttpResponse> JoinParts(CoordinatorContext& coordinator, const ApiCall& cal
   // A seal speaks only for its own part, and for its own time.
   if (upload->parts() > 1 || request.upload().bytes_sent() == 0) {
     co_await TestDisks(coordinator.fleet,
-                       WorkersWhere(coordinator.fleet.roster, /*drained=*/false));
+                       WorkersWhere(coordinator.fleet.membership, /*drained=*/false));
     // Parts that end together all ask for this. The first does it, and the rest find it done.
     if (upload->parts() > 1 && !request.only_this_part())
       turn = co_await coordinator.joining.Acquire();
@@ -276,8 +279,9 @@ Task<HttpResponse> JoinParts(CoordinatorContext& coordinator, const ApiCall& cal
   }
   pb::DatasetContents contents = parts.front().contents();
   std::optional<LoadFence> fence;
-  co_await coordinator.fleet.roster.Settled();
-  const uint32_t owed = coordinator.fleet.roster.CopiesOwed(coordinator.options.DocumentCopies());
+  co_await coordinator.fleet.membership.Settled();
+  const uint32_t owed =
+      coordinator.fleet.membership.CopiesOwed(coordinator.options.DocumentCopies());
   // Parts that were recorded at the same time may disagree. The healer makes what a cache lacks.
   const bool cached = std::ranges::all_of(parts, [](auto& one) { return one.contents().cached(); });
   if (parts.size() == 1 && !cached) {
@@ -302,7 +306,7 @@ Task<HttpResponse> JoinParts(CoordinatorContext& coordinator, const ApiCall& cal
                        .part = upload->parts(),
                        .incarnation = coordinator.host.Random()};
     co_await coordinator.catalog.loads.Begin(joining);
-    co_await coordinator.fleet.roster.DrainsKnown();
+    co_await coordinator.fleet.membership.DrainsKnown();
     contents = co_await Save(coordinator, OwnerId(upload->id()), std::move(whole), true, cached);
     fence = co_await coordinator.catalog.loads.Fence(joining);
   }

@@ -8,7 +8,7 @@
 
 #include "cluster/coordinator/api/load/calls.h"
 #include "cluster/coordinator/api/load/checks.h"
-#include "cluster/coordinator/api/load/mending.h"
+#include "cluster/coordinator/api/load/repaired_document.h"
 #include "cluster/coordinator/holdings/holding.h"
 #include "cluster/coordinator/replicas/survey.h"
 #include "cluster/coordinator/source/probe.h"
@@ -92,14 +92,14 @@ Task<HttpResponse> RepairPart(CoordinatorContext& coordinator, const ApiCall& ca
     const PartStanding standing{
         .holders = [&](const pb::Blob& blob) { return survey.Of(blob).Readable(); },
         .cached = part->contents().cached()};
-    std::shared_ptr<const PackedDataset> mended;
+    std::shared_ptr<const PackedDataset> repaired;
     pb::RepairReply reply;
     co_await coordinator.host.Offload([&] {
-      mended =
-          std::make_shared<const PackedDataset>(MendedDocument(*document, place, standing, list));
+      repaired =
+          std::make_shared<const PackedDataset>(RepairedDocument(*document, place, standing, list));
       reply = LossesOf(*document, place, standing);
     });
-    if (mended->pieces() == document->pieces()) {
+    if (repaired->pieces() == document->pieces()) {
       const uint32_t copies = CopiesOfBlocks(coordinator, standing.cached);
       if (reply.blocks().empty() && !list.blocks().empty()) {
         co_await coordinator.host.Offload(
@@ -109,7 +109,7 @@ Task<HttpResponse> RepairPart(CoordinatorContext& coordinator, const ApiCall& ca
     }
     if (standing.cached) co_await RequireSeenByAll(coordinator, upload->team(), list.files());
     co_await PublishDocument(coordinator, HoldingOf(upload), DocumentOf(upload, *part),
-                             std::move(mended));
+                             std::move(repaired));
   }
 }
 

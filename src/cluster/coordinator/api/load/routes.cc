@@ -65,15 +65,22 @@ void Authorize(CoordinatorContext& coordinator, const Principal& caller,
   roots.set_signature(proofs.Roots(roots));
 }
 
-// Ends a load that is past the quota already. What it has sent counts once, also if it is recorded.
-Task<> RequireRoom(Catalog& catalog, const pb::TeamRecord& team, Load load, uint64_t bytes) {
-  if (bytes == 0 || team.stored_bytes_max() == 0) co_return;
+// Refuses a load that is past the quota already, or ends the later ones whose room it has taken.
+// What it has sent counts twice once its part is recorded, so that is asked last.
+Task<> TakeRoom(Catalog& catalog, const pb::TeamRecord& team, Load load, uint64_t bytes) {
+  if (bytes == 0) co_return;
   const Usage more{.stored_bytes = bytes};
-  const Result<Allowance> room = co_await Try(CheckQuota(catalog.meta, team, more, load));
-  if (room.Is(ErrorKind::kExhausted) && co_await catalog.datasets.Part(load.upload, load.part)) {
-    co_return;
+  Result<Allowance> room = co_await Try(CheckQuota(catalog.meta, team, more, load));
+  MetaTransaction endings;
+  if (!room.Is(ErrorKind::kExhausted)) {
+    Allowance& allowance = room.value();
+    EndLoadsWithoutRoom(allowance, load.upload, {});
+    endings.deletes = std::move(allowance.guard.deletes);
+    if (endings.deletes.empty()) co_return;
   }
+  if (co_await catalog.datasets.Part(load.upload, load.part)) co_return;
   room.ThrowIfFailed();
+  co_await catalog.meta.Commit(std::move(endings));
 }
 
 // A load whose part is recorded has ended, but its client may still wait for the join.
@@ -81,12 +88,21 @@ Task<> RenewLoad(Catalog& catalog, UploadMeter& meter, const pb::TeamRecord& tea
                  const StoredDataset& upload, const pb::UploadRequest& request) {
   const Load load = LoadOf(upload, request);
   co_await catalog.datasets.KeepAlive(load.upload);
-  uint64_t bytes = request.bytes_sent();
-  const bool has_quota = team.stored_bytes_max() != 0;
-  if (has_quota) bytes = co_await meter.BytesToCharge(load, request, upload->parts());
-  const bool goes_on = co_await catalog.loads.Renew(load, bytes, has_quota);
-  co_await RequireRoom(catalog, team, load, bytes);
-  if (!goes_on && !co_await catalog.datasets.Part(load.upload, load.part)) throw LoadEnded();
+  UploadMeter::Charge charge{.bytes = request.bytes_sent(), .quota_bytes = team.stored_bytes_max()};
+  const bool has_quota = charge.quota_bytes != 0;
+  if (has_quota) charge.bytes = co_await meter.BytesToCharge(load, request, upload->parts());
+  // A check lists all loads, so parts that only wait for their seal must not each repeat it.
+  const bool must_check = has_quota && charge != meter.LastAllowed(load);
+  if (!co_await catalog.loads.Renew(load, charge.bytes, must_check)) {
+    if (co_await catalog.datasets.Part(load.upload, load.part)) co_return;
+    // If the quota is why the load was ended, its refusal says more.
+    const Usage more{.stored_bytes = charge.bytes};
+    if (has_quota && charge.bytes > 0) co_await CheckQuota(catalog.meta, team, more, load);
+    throw LoadEnded();
+  }
+  if (!must_check) co_return;
+  co_await TakeRoom(catalog, team, load, charge.bytes);
+  meter.LastAllowed(load) = charge;
 }
 
 // Of the same part. One that was killed is listed for a while yet, and keeps its blocks.
@@ -98,8 +114,8 @@ Task<bool> HasLoads(MetaStore& meta, Load load) {
 Task<HttpResponse> GrantUpload(CoordinatorContext& coordinator, UploadMeter& meter,
                                WorkerOffers& offers, const ApiCall& call) {
   const auto request = ParseBody<pb::UploadRequest>(call);
-  Roster& roster = coordinator.fleet.roster;
-  co_await roster.Settled();
+  Membership& membership = coordinator.fleet.membership;
+  co_await membership.Settled();
   const StoredDataset upload = co_await FindUpload(coordinator, call.caller, request);
   pb::UploadGrant grant;
   if (request.upload() != 0) {
@@ -116,12 +132,12 @@ Task<HttpResponse> GrantUpload(CoordinatorContext& coordinator, UploadMeter& met
     grant.set_resumes(co_await HasLoads(coordinator.catalog.meta, LoadOf(upload, request)));
     co_await coordinator.catalog.loads.Begin(LoadOf(upload, request));
   }
-  co_await roster.DrainsKnown();
+  co_await membership.DrainsKnown();
   grant.set_upload(upload->id());
-  grant.set_memory_bytes(MemoryRange(roster).first.total_bytes);
+  grant.set_memory_bytes(MemoryRange(membership).first.total_bytes);
   grant.set_copies(CopiesOfBlocks(
       coordinator, upload->has_contents() ? upload->contents().cached() : request.cache()));
-  grant.set_waits_for(roster.WaitFor(grant.copies()));
+  grant.set_waits_for(membership.WaitFor(grant.copies()));
   Authorize(coordinator, call.caller, request, grant);
   co_return ProtobufResponse(offers.Complete(std::move(grant), request.workers_known()));
 }

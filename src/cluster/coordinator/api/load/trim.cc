@@ -29,7 +29,7 @@ Task<HttpResponse> TrimPart(CoordinatorContext& coordinator, const ApiCall& call
   const auto request = ParseBody<pb::TrimRequest>(call);
   const StoredDataset upload = co_await FindUpload(coordinator, call.caller, request.upload());
   const Load load = LoadOf(upload, request.upload());
-  const Member* const worker = coordinator.fleet.roster.Find(WorkerId(request.worker()));
+  const Member* const worker = coordinator.fleet.membership.Find(WorkerId(request.worker()));
   const auto is_of_part = [&](const std::string& name) { return PartOf(name) == load.part; };
   if (worker == nullptr || !std::ranges::all_of(request.names(), is_of_part)) {
     throw Error(ErrorKind::kInvalid, "a load may delete only its own blocks, on a known worker");

@@ -104,7 +104,7 @@ Task<pb::JobRecord> CommittedEpochs::Record(JobId job) {
 }
 
 Task<CommittedEpoch> CommittedEpochs::Open(pb::JobRecord job) {
-  co_await coordinator_->fleet.roster.Settled();
+  co_await coordinator_->fleet.membership.Settled();
   auto loaded = co_await Try(OrUnavailable(coordinator_->documents.Epoch(job.document())));
   if (!loaded.ok()) rebuilder_->UrgeDocument(JobId(job.id()));
   if (loaded.Is(ErrorKind::kUnavailable)) {

@@ -24,7 +24,7 @@ namespace eshuf {
 struct EpochOutline {
   explicit EpochOutline(const PackedEpoch& epoch);
 
-  EpochLayout layout;  // Its segments have only their counts.
+  EpochLayout layout;  // The layout's segments have only their counts.
   std::set<WorkerId> holders;
 
   // For each segment, which of its holders has had no turn for longest. Ranks read a few dozen
@@ -69,7 +69,7 @@ class CommittedEpochs {
   // As Get, but it does not need the epoch's document.
   Task<pb::JobRecord> Record(JobId job);
 
-  // It can be megabytes long, so those who ask at about the same time share one.
+  // A manifest can be megabytes long, so requests at about the same time share one.
   Task<std::shared_ptr<const ManifestText>> ManifestOf(const CommittedEpoch& epoch);
 
   // What a rank needs to know of the manifest, in a size that does not grow with the shards. See

@@ -39,12 +39,12 @@ std::string Sign(ReadContext& reads, const ApiCall& call, const CommittedEpoch& 
 }
 
 // Holders that are stuck count only if there is no other.
-std::vector<std::string> LiveUrls(const Roster& roster, const pb::Blob& blob) {
+std::vector<std::string> LiveUrls(const Membership& membership, const pb::Blob& blob) {
   std::vector<std::string> urls;
   std::vector<std::string> stuck;
   for (const WorkerId id : HoldersOf(blob)) {
-    if (!roster.IsLive(id)) continue;
-    const Member& holder = *roster.Find(id);
+    if (!membership.IsLive(id)) continue;
+    const Member& holder = *membership.Find(id);
     (holder.stuck() ? stuck : urls).push_back(holder.heartbeat.url());
   }
   return urls.empty() ? stuck : urls;
@@ -53,12 +53,12 @@ std::vector<std::string> LiveUrls(const Roster& roster, const pb::Blob& blob) {
 // Throws kUnavailable unless segments `first` to `last` each have a live holder. It also looks
 // ahead.
 void RequireCopies(ReadContext& reads, const CommittedEpoch& epoch, int first, int last) {
-  const Roster& roster = reads.coordinator.fleet.roster;
+  const Membership& membership = reads.coordinator.fleet.membership;
   reads.rebuilder.NoteReader(JobId(epoch.job.id()), *epoch.document, last);
   bool whole = true;
   for (int index = first; index <= last; ++index) {
     const pb::Segment segment = epoch.document->item(index);
-    if (segment.digest().records() == 0 || !SeemsLost(roster, segment)) continue;
+    if (segment.digest().records() == 0 || !SeemsLost(membership, segment)) continue;
     reads.rebuilder.Urge(JobId(epoch.job.id()), segment);
     whole = false;
   }
@@ -79,14 +79,14 @@ HttpResponse ManifestResponse(const HttpRequest& request,
 }
 
 // The live workers on the machine that the request came from, unless a proxy passed it on.
-std::vector<std::string> UrlsBeside(const Roster& roster, const HttpRequest& request) {
+std::vector<std::string> UrlsBeside(const Membership& membership, const HttpRequest& request) {
   if (request.peer.empty() || request.headers.contains("forwarded") ||
       request.headers.contains("x-forwarded-for")) {
     return {};
   }
   const std::string ip = SplitAddress(request.peer).host;
   std::vector<std::string> urls;
-  for (const Member* const worker : roster.Unstuck()) {
+  for (const Member* const worker : membership.Unstuck()) {
     if (std::ranges::count(worker->heartbeat.ips(), ip) > 0)
       urls.push_back(worker->heartbeat.url());
   }
@@ -96,9 +96,9 @@ std::vector<std::string> UrlsBeside(const Roster& roster, const HttpRequest& req
 // A worker fetches what it does not hold, so only through one on the reader's machine does a byte
 // cross the wire just once. Holders of the first bytes come next.
 std::string ChooseServer(ReadContext& reads, const HttpRequest& request, const pb::Blob& first) {
-  const Roster& roster = reads.coordinator.fleet.roster;
-  std::vector<std::string> urls = LiveUrls(roster, first);
-  if (const std::vector<std::string> beside = UrlsBeside(roster, request); !beside.empty()) {
+  const Membership& membership = reads.coordinator.fleet.membership;
+  std::vector<std::string> urls = LiveUrls(membership, first);
+  if (const std::vector<std::string> beside = UrlsBeside(membership, request); !beside.empty()) {
     std::erase_if(urls,
                   [&](const std::string& url) { return std::ranges::count(beside, url) == 0; });
     if (urls.empty()) urls = beside;
@@ -164,7 +164,7 @@ pb::Bearer BearerOf(ReadContext& reads, const ApiCall& signed_call) {
 }
 
 Task<Principal> CheckSignature(ReadContext& reads, const ApiCall& call) {
-  co_await reads.coordinator.fleet.roster.Settled();
+  co_await reads.coordinator.fleet.membership.Settled();
   const pb::Bearer bearer = BearerOf(reads, call);
   const std::string team = co_await ConfirmBearer(reads, bearer);
   Principal signer{.admin = team.empty()};
@@ -195,11 +195,11 @@ Task<HttpResponse> GetTicket(ReadContext& reads, const ApiCall& call) {
 
 // How much of a segment all ranks should ask a holder for at a time. Its cache has room for several
 // such stretches, since ranks are not quite in step, and other runs read too.
-uint64_t StretchBytes(const Roster& roster, const pb::Blob& blob) {
+uint64_t StretchBytes(const Membership& membership, const pb::Blob& blob) {
   uint64_t bytes = kGiB;
   for (const WorkerId id : HoldersOf(blob)) {
-    if (!roster.IsLive(id)) continue;
-    const pb::Heartbeat& holder = roster.Find(id)->heartbeat;
+    if (!membership.IsLive(id)) continue;
+    const pb::Heartbeat& holder = membership.Find(id)->heartbeat;
     const WorkerMemory memory = MemoryOfWorker(holder.memory_bytes(), holder.url());
     bytes = std::min(bytes, SegmentCacheBytesMax(memory) / 4);
   }
@@ -208,13 +208,13 @@ uint64_t StretchBytes(const Roster& roster, const pb::Blob& blob) {
 
 // The relay for the ranks whose slices begin in this one of the kBandsMax parts of a stride, or
 // null. Workers that are away keep their places, so that the others keep their ranks.
-nlohmann::json RelayFor(const Roster& roster, const CommittedEpoch& epoch, uint64_t token_bytes,
-                        uint64_t part) {
+nlohmann::json RelayFor(const Membership& membership, const CommittedEpoch& epoch,
+                        uint64_t token_bytes, uint64_t part) {
   const uint64_t all_bytes = epoch.layout->record_bytes();
   const uint64_t end = token_bytes > 0 ? all_bytes / token_bytes : epoch.layout->records();
   const uint64_t bits_each = (8 * DivideUp(all_bytes, end)) + (token_bytes > 0 ? 1 : 32);
   std::vector<const Member*> workers;
-  for (const auto& [name, worker] : roster.ByName()) workers.push_back(worker);
+  for (const auto& [name, worker] : membership.ByName()) workers.push_back(worker);
   const uint64_t bands = std::bit_floor(std::min<uint64_t>(workers.size(), kBandsMax));
   const uint64_t band = part % kBandsMax * bands / kBandsMax;
   for (uint64_t tried = 0; tried < workers.size(); ++tried) {
@@ -260,15 +260,15 @@ Task<HttpResponse> ListSegments(ReadContext& reads, const ApiCall& call) {
         {{"begin", start_of(i)},
          {"end", start_of(i + 1)},
          {"bytes", DecodedBytesOf(segment)},
-         {"stretch_bytes", StretchBytes(reads.coordinator.fleet.roster, segment.blob())},
-         {"holders", LiveUrls(reads.coordinator.fleet.roster, segment.blob())}});
+         {"stretch_bytes", StretchBytes(reads.coordinator.fleet.membership, segment.blob())},
+         {"holders", LiveUrls(reads.coordinator.fleet.membership, segment.blob())}});
   }
   const std::string name = token_bytes > 0 ? TokensName(token_bytes) : "records";
   nlohmann::json listing = {{"records", epoch.layout->records()},
                             {"path", Sign(reads, call, epoch, kHourSeconds) + "/" + name},
                             {"segments", std::move(segments)}};
   if (call.request.query.contains("relay") && first < index.size()) {
-    listing["relay"] = RelayFor(reads.coordinator.fleet.roster, epoch, token_bytes,
+    listing["relay"] = RelayFor(reads.coordinator.fleet.membership, epoch, token_bytes,
                                 QueryNumber(call.request, "relay", 0));
   }
   co_return JsonResponse(listing);

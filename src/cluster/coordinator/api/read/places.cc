@@ -34,7 +34,7 @@ struct Lending {
   Instant until;
 };
 
-constexpr Duration kLendingLasts = 30s;
+constexpr Duration kLendingLasts = 6 * kUpkeepPeriod;
 constexpr size_t kLendingMax = 32;
 
 class Places {
@@ -152,7 +152,7 @@ class Places {
     // All that are silent, so that a reader learns of a whole machine at once.
     std::set<WorkerId> holders;
     for (const WorkerId id : epoch.outline->holders) {
-      if (!reads_->coordinator.fleet.roster.IsLive(id)) holders.insert(id);
+      if (!reads_->coordinator.fleet.membership.IsLive(id)) holders.insert(id);
     }
     for (const pb::Segment& segment : page.segments()) {
       holders.insert(segment.blob().holders().begin(), segment.blob().holders().end());
@@ -177,7 +177,7 @@ class Places {
   [[nodiscard]] pb::Whereabouts WhereaboutsOf(JobId job, const std::set<WorkerId>& ids) const {
     pb::Whereabouts holders;
     for (const WorkerId id : ids) {
-      const Member* const member = reads_->coordinator.fleet.roster.Find(id);
+      const Member* const member = reads_->coordinator.fleet.membership.Find(id);
       if (member == nullptr) continue;
       *(member->live ? holders.add_live() : holders.add_silent()) = member->peer();
     }

@@ -16,7 +16,7 @@ namespace {
 constexpr uint64_t kSharesInAScan = 100;
 
 // A reader waits, so a worker that is slow to say what it has is not waited for any longer.
-constexpr Duration kSearchPatience = 300ms;
+constexpr Duration kSearchTimeout = 3 * kPingTimeout / 10;
 
 Task<> TakeInto(Fleet fleet, const BlobList& blobs, std::optional<Survey>& survey) {
   survey = co_await Survey::Take(fleet, blobs);
@@ -25,29 +25,29 @@ Task<> TakeInto(Fleet fleet, const BlobList& blobs, std::optional<Survey>& surve
 // As in a job, what an overdue worker holds is made again if the budget allows.
 Task<> UntilAllSeemLost(const Fleet& fleet, const SegmentList& suspects) {
   const auto is_given_up = [&](WorkerId holder) {
-    return !fleet.roster.IsLive(holder) ||
-           (fleet.roster.Find(holder)->overdue &&
-            fleet.scheduler.extra().TrySpend(*fleet.roster.Find(holder)));
+    return !fleet.membership.IsLive(holder) ||
+           (fleet.membership.Find(holder)->overdue &&
+            fleet.scheduler.extra().TrySpend(*fleet.membership.Find(holder)));
   };
   const auto seems_lost = [&](const pb::Segment& one) {
     return !one.blob().holders().empty() && std::ranges::all_of(HoldersOf(one.blob()), is_given_up);
   };
   while (!std::ranges::all_of(suspects, seems_lost)) co_await fleet.host.Sleep(kReviewInterval);
-  co_await fleet.host.Sleep(kSearchPatience);
+  co_await fleet.host.Sleep(kSearchTimeout);
 }
 
 }  // namespace
 
-bool SeemsLost(const Roster& roster, const pb::Segment& segment) {
-  const auto is_live = [&](WorkerId holder) { return roster.IsLive(holder); };
+bool SeemsLost(const Membership& membership, const pb::Segment& segment) {
+  const auto is_live = [&](WorkerId holder) { return membership.IsLive(holder); };
   return !segment.blob().holders().empty() &&
          std::ranges::none_of(HoldersOf(segment.blob()), is_live);
 }
 
-SegmentList SeemingLosses(const Roster& roster, const PackedEpoch& epoch, uint32_t cell) {
+SegmentList SeemingLosses(const Membership& membership, const PackedEpoch& epoch, uint32_t cell) {
   SegmentList lost;
   for (const pb::Segment& segment : epoch.items()) {
-    if (SeemsLost(roster, segment)) lost.push_back(segment);
+    if (SeemsLost(membership, segment)) lost.push_back(segment);
   }
   std::ranges::rotate(lost, std::ranges::lower_bound(lost, cell, {}, &pb::Segment::begin));
   return lost;
@@ -62,7 +62,7 @@ bool CostsAScan(const PackedEpoch& epoch, const SegmentList& segments) {
 Task<SegmentList> ConfirmLosses(CoordinatorContext& coordinator, SegmentList suspects,
                                 Denials* denials) {
   if (suspects.empty()) co_return suspects;
-  co_await coordinator.fleet.roster.Settled();
+  co_await coordinator.fleet.membership.Settled();
   BlobList blobs;
   for (const pb::Segment& segment : suspects) blobs.Append(BlobList(segment.blob()));
   std::optional<Survey> survey;

@@ -19,10 +19,10 @@ namespace eshuf {
 using SegmentList = std::vector<pb::Segment>;
 
 // Whether no listed holder is live. It asks nobody.
-bool SeemsLost(const Roster& roster, const pb::Segment& segment);
+bool SeemsLost(const Membership& membership, const pb::Segment& segment);
 
 // The segments that seem lost, in the order of a reader that is at `cell` and then starts over.
-SegmentList SeemingLosses(const Roster& roster, const PackedEpoch& epoch, uint32_t cell);
+SegmentList SeemingLosses(const Membership& membership, const PackedEpoch& epoch, uint32_t cell);
 
 bool CostsAScan(const PackedEpoch& epoch, const SegmentList& segments);
 

@@ -10,6 +10,7 @@
 #include "cluster/coordinator/holdings/holding.h"
 #include "cluster/coordinator/holdings/search.h"
 #include "cluster/coordinator/http/gatekeeper.h"
+#include "cluster/coordinator/membership/absentees.h"
 #include "cluster/coordinator/replicas/claim.h"
 #include "cluster/coordinator/source/withdrawn_roots.h"
 #include "cluster/protocol/timing.h"
@@ -18,19 +19,18 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kPause = 100ms;
-constexpr Duration kFailureRemembered = 5min;
+constexpr Duration kFailureRemembered = 10 * kFaultMemory;
 constexpr size_t kCauseBytesMax = 2000;
 
 // Long enough for an export, whose workers each rest after a failure before they ask again.
 constexpr Duration kRefusalLasts = 3 * kRestAfterFailure;
-static_assert(2 * kPause < kTrustFor);  // A refusal stays in force from one check to the next.
+static_assert(2 * kFastPoll < kTrustFor);  // A refusal stays in force from one check to the next.
 
 // A trainer takes longer to get through so many than a rebuild does.
 constexpr size_t kSegmentsAhead = 9;
 
 // A reader that waits for a sole holder is heard from every 2 s at least.
-constexpr Duration kWatchInterval = 4s;
+constexpr Duration kWatchInterval = 4 * kSlowPoll;
 
 // At each coordinator. A round takes as much of its memory as a job does.
 constexpr size_t kWantedRoundsMax = 16;
@@ -49,7 +49,7 @@ constexpr const char* kScanKeys = "healing/rebuild/scan/";
 Task<> TakeTurn(Semaphore& turns, Semaphore::Permit& turn) { turn = co_await turns.Acquire(); }
 
 Task<> UntilSet(Host& host, const bool& flag) {
-  while (!flag) co_await host.Sleep(kPause);
+  while (!flag) co_await host.Sleep(kFastPoll);
 }
 
 Task<int64_t> RootsRevision(MetaStore& meta) {
@@ -58,13 +58,14 @@ Task<int64_t> RootsRevision(MetaStore& meta) {
 
 // Whether each holder is gone for good, or has said that it lacks the segment and not changed
 // since.
-bool NoHolderMayReturn(const Roster& roster, const pb::Segment& segment, const Denials& denials,
-                       Instant asked) {
+bool NoHolderMayReturn(const Membership& membership, const pb::Segment& segment,
+                       const Denials& denials, Instant asked) {
   const auto denied_by = denials.find(segment.begin());
   if (denied_by == denials.end()) return false;
   return std::ranges::all_of(HoldersOf(segment.blob()), [&](WorkerId id) {
-    return roster.IsGone(id) || (denied_by->second.contains(id) && roster.IsLive(id) &&
-                                 roster.Find(id)->steady_since <= asked);
+    return membership.IsGone(id) ||
+           (denied_by->second.contains(id) && membership.IsLive(id) &&
+            membership.Find(id)->steady_since <= asked && DroppedDisks(*membership.Find(id)) == 0);
   });
 }
 
@@ -83,7 +84,7 @@ void Rebuilder::Urge(JobId job, const pb::Segment& segment) {
   demand.waited_for = true;
   const auto refusal = refusals_.find(job);
   if (refusal != refusals_.end() && host_->Now() < refusal->second.roots_checked + kTrustFor &&
-      NoHolderMayReturn(coordinator_->fleet.roster, segment, refusal->second.lost,
+      NoHolderMayReturn(coordinator_->fleet.membership, segment, refusal->second.lost,
                         refusal->second.asked)) {
     throw Error(ErrorKind::kConflict, "records of this epoch are lost: {}", refusal->second.cause);
   }
@@ -96,11 +97,11 @@ void Rebuilder::NoteReader(JobId job, const PackedEpoch& epoch, size_t index) {
   SegmentList lost;
   for (const size_t end = std::min(index + kSegmentsAhead, epoch.size()); index < end; ++index) {
     pb::Segment segment = epoch.item(index);
-    if (SoleHolder(coordinator_->fleet.roster, segment) != nullptr) {
+    if (SoleHolder(coordinator_->fleet.membership, segment) != nullptr) {
       const auto [entry, is_new] = at_sole_holders_.insert_or_assign(job, place);
       if (is_new) Start(Priority::kInteractive, WatchSoleHolders(job, entry->second));
     }
-    if (!SeemsLost(coordinator_->fleet.roster, segment)) continue;
+    if (!SeemsLost(coordinator_->fleet.membership, segment)) continue;
     lost.push_back(std::move(segment));
     if (lost.size() > 1 && CostsAScan(epoch, lost)) return;
     DemandFor(job).wanted.insert(lost.back().begin());
@@ -151,7 +152,7 @@ Task<> Rebuilder::Serve(JobId job, Demand& demand) {
       demand = {};
       co_await NoteFailure(job, served.error());
     }
-    co_await host_->Sleep(served.ok() ? kPause : kRestAfterFailure);
+    co_await host_->Sleep(served.ok() ? kFastPoll : kRestAfterFailure);
   } while (!demand.wanted.empty());
   demands_.erase(job);
 }
@@ -166,7 +167,7 @@ Task<> Rebuilder::CheckRefusals() {
       if (revision.ok() && revision.value() == refusal.roots_revision)
         refusal.roots_checked = asked;
     }
-    co_await host_->Sleep(kPause);
+    co_await host_->Sleep(kFastPoll);
   }
   checks_refusals_ = false;
 }
@@ -197,7 +198,7 @@ Task<> Rebuilder::RebuildWanted(JobId job, Demand& demand) {
       AtPriority(*host_, heavy ? Priority::kBatch : host_->priority(), Remake(epoch, lost));
   if (!co_await WhileClaiming(*host_, *meta_, key, std::move(remake))) {
     turn.reset();
-    co_return co_await UntilUnclaimed(key, kPause);
+    co_return co_await UntilUnclaimed(key, kFastPoll);
   }
   for (const pb::Segment& segment : lost) demand.wanted.erase(segment.begin());
   demand.waited_for = false;
@@ -222,7 +223,7 @@ Task<SegmentList> Rebuilder::ConfirmWanted(const PackedEpoch& epoch, Demand& dem
   demand.wanted.insert(confirmed.begin(), confirmed.end());
   if (!CostsAScan(epoch, lost)) co_return lost;
 
-  SegmentList others = SeemingLosses(coordinator_->fleet.roster, epoch, lost.front().begin());
+  SegmentList others = SeemingLosses(coordinator_->fleet.membership, epoch, lost.front().begin());
   std::erase_if(others,
                 [&](const pb::Segment& other) { return confirmed.contains(other.begin()); });
   for (pb::Segment& other :
@@ -244,12 +245,12 @@ Task<> Rebuilder::RebuildAhead(JobId job, uint32_t cell) {
     co_await UntilUnclaimed(kWantedKeys, kPauseBeforeRetry);
     const Epoch epoch = co_await Open(job);
     if (!epoch.document) co_return;
-    SegmentList next = SeemingLosses(coordinator_->fleet.roster, *epoch.document, cell);
+    SegmentList next = SeemingLosses(coordinator_->fleet.membership, *epoch.document, cell);
     if (next.empty()) co_return;
     next.resize(std::min(next.size(), DivideUp(epoch.document->size(), kRoundsInAnEpoch)));
     cell = next.back().end();
     next = co_await ConfirmLosses(*coordinator_, std::move(next));
-    co_await (next.empty() ? host_->Sleep(kPause) : Remake(epoch, std::move(next)));
+    co_await (next.empty() ? host_->Sleep(kFastPoll) : Remake(epoch, std::move(next)));
   }
 }
 

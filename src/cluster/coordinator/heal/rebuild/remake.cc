@@ -19,10 +19,10 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kRemovalCheckInterval = 2s;
+constexpr Duration kRemovalCheckInterval = 2 * kSlowPoll;
 
 // Each listing stores the epoch's document anew, so segments that come close together share one.
-constexpr Duration kListingInterval = 500ms;
+constexpr Duration kListingInterval = kSlowPoll / 2;
 
 // A removed job's dataset may go too. Its rebuild would then wait for the blocks, and keep its
 // runs.
@@ -114,7 +114,7 @@ class SegmentRemaker {
     ended_.NotifyAll();
   }
 
-  // A reader is quicker than the roster, which may still want the document on the lost workers.
+  // A reader is quicker than the membership, which may still want the document on the lost workers.
   Task<> Publish(Holding epoch, HolderChanges changes) {
     Host& host = coordinator_->host;
     for (const Instant last = host.Now() + (2 * kDeadAfter);; co_await host.Sleep(kLateMargin)) {
@@ -157,7 +157,7 @@ Task<> PublishUnlessFound(CoordinatorContext& coordinator, pb::Blob lost, pb::Ep
 }  // namespace
 
 Task<ShuffleSpec> SpecForRemaking(CoordinatorContext& coordinator, const pb::JobRecord& job) {
-  if (coordinator.fleet.roster.Usable().empty()) {
+  if (coordinator.fleet.membership.Usable().empty()) {
     throw Error(ErrorKind::kUnavailable, "no worker is live");
   }
   for (bool searched = false;; searched = true) {

@@ -14,9 +14,8 @@ namespace eshuf {
 namespace {
 
 constexpr int kRounds = 8;
-constexpr Duration kRoundPause = 1s;
 constexpr int kTimesSlower = 4;
-constexpr Duration kDelayUnfelt = 50ms;
+constexpr Duration kDelayUnfelt = kLateMargin / 5;
 constexpr uint64_t kProbeBytes = 64 * kKiB;
 constexpr size_t kSegmentsCompared = 8;
 constexpr size_t kWorkersComparedMin = 4;
@@ -32,16 +31,16 @@ Task<> Time(Fleet fleet, WorkerId holder, Probe& probe) {
   *request.mutable_blob() = probe.blob;
   request.add_sizes(std::min(probe.blob.size(), kProbeBytes));
   request.set_offset(fleet.host.Random() % (probe.blob.size() - request.sizes(0) + 1));
-  const pb::Peer peer = fleet.roster.Find(holder)->peer();
+  const pb::Peer peer = fleet.membership.Find(holder)->peer();
   const Instant began = fleet.host.Now();
   const auto answer = co_await Try(fleet.rpc.Ask<pb::CheckedBlob>(peer, request));
   probe.took = answer.ok() ? std::optional(fleet.host.Now() - began) : std::nullopt;
 }
 
-bool StandsOut(const Roster& roster, const Probes& probes, WorkerId holder) {
+bool StandsOut(const Membership& membership, const Probes& probes, WorkerId holder) {
   std::vector<Duration> others;
   for (const auto& [other, probe] : probes) {
-    const bool is_apart = roster.Find(other)->machine() != roster.Find(holder)->machine();
+    const bool is_apart = membership.Find(other)->machine() != membership.Find(holder)->machine();
     if (probe.took && is_apart) others.push_back(*probe.took);
   }
   std::ranges::sort(others);
@@ -55,38 +54,39 @@ Task<std::set<WorkerId>> FindSlowHolders(Fleet fleet, const PackedEpoch& epoch, 
   std::set<WorkerId> slow;
   for (size_t index = begin; index < end; ++index) {
     const pb::Segment segment = epoch.item(index);
-    const Member* const holder = SoleHolder(fleet.roster, segment);
+    const Member* const holder = SoleHolder(fleet.membership, segment);
     if (holder != nullptr && slow.insert(holder->id()).second)
       probes[holder->id()].blob = segment.blob();
   }
   for (size_t sample = 0; sample < kSegmentsCompared; ++sample) {
     const pb::Segment segment = epoch.item(sample * (epoch.size() - 1) / (kSegmentsCompared - 1));
     for (const WorkerId holder : HoldersOf(segment.blob())) {
-      if (fleet.roster.IsLive(holder)) probes.emplace(holder, Probe{.blob = segment.blob()});
+      if (fleet.membership.IsLive(holder)) probes.emplace(holder, Probe{.blob = segment.blob()});
     }
   }
   // A small epoch may have no other holders. These check no bytes.
-  for (const Member* const worker : fleet.roster.Usable()) {
+  for (const Member* const worker : fleet.membership.Usable()) {
     if (probes.size() < kWorkersComparedMin) probes.try_emplace(worker->id());
   }
   for (int round = 0; round < kRounds && !slow.empty(); ++round) {
-    if (round > 0) co_await fleet.host.Sleep(kRoundPause);
+    if (round > 0) co_await fleet.host.Sleep(kSlowPoll);
     TaskGroup timing(fleet.host);
     for (auto& [holder, probe] : probes) timing.Spawn(Time(fleet, holder, probe));
     co_await timing.Join();
-    std::erase_if(slow, [&](WorkerId holder) { return !StandsOut(fleet.roster, probes, holder); });
+    std::erase_if(slow,
+                  [&](WorkerId holder) { return !StandsOut(fleet.membership, probes, holder); });
   }
   co_return slow;
 }
 
 }  // namespace
 
-const Member* SoleHolder(const Roster& roster, const pb::Segment& segment) {
+const Member* SoleHolder(const Membership& membership, const pb::Segment& segment) {
   const Member* sole = nullptr;
   for (const WorkerId holder : HoldersOf(segment.blob())) {
-    if (!roster.IsLive(holder)) continue;
+    if (!membership.IsLive(holder)) continue;
     if (sole != nullptr) return nullptr;
-    sole = roster.Find(holder);
+    sole = membership.Find(holder);
   }
   return sole;
 }
@@ -94,18 +94,18 @@ const Member* SoleHolder(const Roster& roster, const pb::Segment& segment) {
 Task<SegmentList> FindSlowlyHeld(Fleet fleet, const PackedEpoch& epoch, size_t begin, size_t end) {
   std::set<WorkerId> slow = co_await FindSlowHolders(fleet, epoch, begin, end);
   std::erase_if(slow, [&](WorkerId holder) {
-    return !fleet.scheduler.extra().TrySpend(*fleet.roster.Find(holder));
+    return !fleet.scheduler.extra().TrySpend(*fleet.membership.Find(holder));
   });
-  for (const WorkerId holder : slow) fleet.roster.AddToScore(holder, Score::kMax);
+  for (const WorkerId holder : slow) fleet.membership.AddToScore(holder, Score::kMax);
   SegmentList held;
   for (size_t index = begin; index < epoch.size() && !slow.empty(); ++index) {
     if (index == end && !CostsAScan(epoch, held)) break;
     const pb::Segment segment = epoch.item(index);
-    const Member* const holder = SoleHolder(fleet.roster, segment);
+    const Member* const holder = SoleHolder(fleet.membership, segment);
     if (holder != nullptr && slow.contains(holder->id())) held.push_back(segment);
   }
-  // The roster judges scores at its next tick.
-  if (!held.empty()) co_await fleet.host.Sleep(kRoundPause);
+  // The membership judges scores at its next tick.
+  if (!held.empty()) co_await fleet.host.Sleep(kSlowPoll);
   co_return held;
 }
 

@@ -15,7 +15,7 @@
 namespace eshuf {
 
 // Null unless just one of its holders is live.
-const Member* SoleHolder(const Roster& roster, const pb::Segment& segment);
+const Member* SoleHolder(const Membership& membership, const pb::Segment& segment);
 
 // Such segments among those from `begin` up to `end`. If rebuilding them costs a scan, it gives all
 // of their holders' later ones too. Those holders become suspects, so that the copies go elsewhere.

@@ -17,13 +17,12 @@ namespace {
 
 using Segments = std::vector<pb::Segment>;
 
-constexpr Duration kAwayMin = 2s;
-constexpr Duration kAwayMax = 30s;
+constexpr Duration kAwayMin = 2 * kSlowPoll;
 
 // The work that was shut out is seldom the last of its kind, so the pause doubles each time.
 void StayAway(OrderTurns& turns, Instant now) {
   if (now < turns.away_until) return;
-  turns.away_for = std::clamp(2 * turns.away_for, kAwayMin, kAwayMax);
+  turns.away_for = std::clamp(2 * turns.away_for, kAwayMin, kFaultMemory);
   turns.away_until = now + turns.away_for;
 }
 

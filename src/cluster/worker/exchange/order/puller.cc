@@ -24,17 +24,17 @@ constexpr size_t kWavePullsMin = 16;  // Of all tasks on a large worker.
 constexpr uint64_t kNarrowBytesMax = 2 * kMiB;
 
 // The window widens only to what arrives in this time, so that a slow link's queue stays short.
-constexpr Duration kWideWindowTime = 150ms;
+constexpr FixedDuration kWideWindowTime = 150ms;
 
 // A task in waves that has stood still for so long may be waiting for work that needs its memory,
 // such as reading a lost block from its source again.
-constexpr Duration kStandstillMax = 5s;
+constexpr Duration kStandstillMax = 2 * kDeadAfter;
 
 // How many pulls from other workers must have ended, at most, to tell what is usual.
 constexpr size_t kPullsToCompare = 8;
 
 // After a few lost packets TCP waits for seconds. A new connection starts afresh.
-constexpr Duration kReconnectAfter = 1s;
+constexpr FixedDuration kReconnectAfter = 1s;
 constexpr size_t kPullsForEachRepeat = 50;
 
 constexpr int kUsualPullsInAStall = 5;
@@ -45,6 +45,9 @@ constexpr int kUsualPullsInWindow = 2;
 // In waves a pull takes a source's runs of several waves, up to about so many bytes or runs.
 constexpr uint64_t kPullBytesAmple = 128 * kKiB;
 constexpr size_t kRunsInAPullMax = 64;
+
+// A slow source is asked for less, so that its pulls leave the window to the quick ones.
+constexpr uint64_t kSlowPullBytesAmple = kPullBytesAmple / 3;
 
 // Each open pull is a connection. Beside the window, one source in so many may be stalling.
 constexpr uint64_t kOpenPullsMin = kSmallPullsMax + kPullsMax;
@@ -101,8 +104,10 @@ size_t Puller::Width() const {
   // A link is shared by streams, and a copy's source may be any worker.
   if (worker.coordinators.RescuesGoOn()) return 1;
   if (job_->has_waves()) {
-    // A second attempt has small pieces, but needs as many as the task beside it.
-    const uint64_t pieces = worker.memory.WavePullWindowBytes() / worker.counters.piece_bytes;
+    // An heir needs as many pieces as the task beside it. They widen the window, since a worker
+    // that has been given more is a quicker one.
+    const uint64_t pieces =
+        worker.memory.WavePullWindowBytes() / std::max(worker.counters.piece_bytes, PieceBytes());
     const bool is_large = worker.memory.AmpleBytes() > 0;
     const uint64_t pullers = worker.counters.wave_pullers;
     const size_t most = kSmallPullsMax / (is_large ? DivideUp(pullers, 3) : pullers);
@@ -133,7 +138,8 @@ Task<Puller::End> Puller::Run() {
   JobState& state = task_->state;
   const Counted puller(task_->worker.counters.pullers);
   const Counted wave_puller(task_->worker.counters.wave_pullers, job_->has_waves() ? 1 : 0);
-  const Counted piece(task_->worker.counters.piece_bytes, job_->has_waves() ? PieceBytes() : 0);
+  const Counted piece(task_->worker.counters.piece_bytes,
+                      job_->has_waves() && !task_->extra ? PieceBytes() : 0);
   End end = End::kDone;
   while (!intake_->failed() && queue_->slots_received() < job_->slots()) {
     if (MustLetGo()) end = End::kLetsGo;
@@ -213,22 +219,21 @@ bool Puller::FollowSources() {
 }
 
 // Each source gets no more than its share of the pulls, or they would gather at the slowest and
-// leave other links idle. In waves that holds for all of the job's tasks together, which so need
-// about one connection to each source.
+// leave other links idle.
 bool Puller::TakeTurn(uint32_t source, size_t width) {
-  if (!job_->has_waves()) return true;
-  const size_t window =
-      std::min<size_t>(width * task_->worker.counters.wave_pullers, kSmallPullsMax);
-  return task_->state.open_pulls.TakeTurn(task_->state.sources.id(source), number_,
-                                          std::max<size_t>(window / sources_total_, 1),
-                                          host_->Now());
+  return !job_->has_waves() ||
+         task_->state.open_pulls.TakeTurn(task_->state.sources.id(source), number_,
+                                          std::max<size_t>(width / sources_total_, 1));
 }
 
 std::vector<SlotRange> Puller::RunsToAskFor(uint32_t source) const {
-  return queue_->RunsWanted(source, [this](size_t runs, uint32_t slots, SlotRange next) {
+  const uint64_t ample_bytes = times_.IsSlow(source) ? kSlowPullBytesAmple : kPullBytesAmple;
+  return queue_->RunsWanted(source, [&](size_t runs, uint32_t slots, SlotRange next) {
     const uint64_t bytes = BytesExpected(slots + next.size());
+    // Only a wide job rounds up. Among few sources, large pulls from slow ones fill the window.
+    const uint64_t counted = sources_total_ > kWidePullsMax ? BytesExpected(slots) : bytes;
     const bool is_ample = job_->has_waves() && slots >= job_->waves().stripe_slots() &&
-                          (bytes > kPullBytesAmple || runs >= kRunsInAPullMax);
+                          (counted >= ample_bytes || runs >= kRunsInAPullMax);
     return !is_ample && runs < runs_at_once_ && bytes <= intake_->PullBytesMax();
   });
 }
@@ -281,6 +286,9 @@ Puller::Window Puller::MeasureWindow() const {
   const Instant now = host_->Now();
   const Duration time_in_window = TimeInWindow();
   Window window{.width = Width()};
+  // Interactive work goes on, since it moves little. A long queue of small jobs does not.
+  window.is_blocked =
+      task_->worker.coordinators.JobsArePaused() && host_->priority() != Priority::kInteractive;
   for (const Pull& pull : pulls_) {
     if (!pull.busy() || pull.failed) continue;
     const bool is_late = IsLate(pull, now);
@@ -321,7 +329,7 @@ void Puller::Ask(Pull& pull, std::vector<SlotRange> runs) {
   pull.runs = std::move(runs);
   pull.answering = pull.lacks_room = false;
   pull.call.Spawn(
-      Call(pull, std::make_unique<OpenPulls::Pull>(task_->state.open_pulls, *host_,
+      Call(pull, std::make_unique<OpenPulls::Pull>(task_->state.open_pulls, number_,
                                                    WorkerId(pull.peer.id()), IsThin(pull.runs))));
 }
 
@@ -354,15 +362,15 @@ double Puller::StartPulls() {
   DropPulls([](const Pull& pull) { return !pull.busy() && (!pull.failed || pull.runs.empty()); });
   Window window = MeasureWindow();
   AskAgain(window);
-  std::set<uint32_t> asked;  // Sources that get no second pull.
-  for (const Pull& pull : pulls_) {
-    if (!job_->has_waves() || pull.failed) asked.insert(pull.source);
-  }
   const auto is_free = [&](uint32_t source) {
-    return !asked.contains(source) && TakeTurn(source, window.width);
+    const auto forbids_a_second = [&](const Pull& pull) {
+      return pull.source == source && (!job_->has_waves() || pull.failed);
+    };
+    return std::ranges::none_of(pulls_, forbids_a_second) && TakeTurn(source, window.width);
   };
   while (window.is_open()) {
-    const std::optional<uint32_t> source = queue_->TakeSource(is_free);
+    std::optional<uint32_t> source = queue_->TakeSource(is_free);
+    if (!source) source = queue_->TakeSource(is_free);  // One that it has just passed over.
     if (!source) break;
     std::vector<SlotRange> runs = RunsToAskFor(*source);
     if (runs.empty()) continue;
@@ -420,17 +428,17 @@ void Puller::ReportBrokenLinks(Duration passed) {
     if (pull.awaits_answer) awaited.emplace(pull.peer.id());
   }
   // With only one other source, no pull may ever end to show what is usual.
-  Duration patience = sources_total_ <= 2 ? kPullPatience : Duration::max();
+  Duration timeout = sources_total_ <= 2 ? kPullTimeout : Duration::max();
   if (pulls_done_ > 0) {
-    patience = std::max<Duration>(kDeadAfter, kUsualPullsInAStall * pull_time_ / pulls_done_);
+    timeout = std::max<Duration>(kDeadAfter, kUsualPullsInAStall * pull_time_ / pulls_done_);
   }
   // A pair of machines can stall for seconds, and in waves that costs nothing while others deliver.
   if (job_->has_waves() && reported_ - moved_ < kRunWait)
-    passed = passed * (kDeadAfter / 1ms) / (kPullPatience / 1ms);
+    passed = passed * (kDeadAfter / 1ms) / (kPullTimeout / 1ms);
   task_->status.clear_cut_off_from();
   for (const WorkerId source : awaited) {
     const Duration waited = unanswered_for_[source] += passed;
-    if (waited - task_->state.slack > patience) task_->status.add_cut_off_from(source);
+    if (waited - task_->state.slack > timeout) task_->status.add_cut_off_from(source);
   }
 }
 
@@ -481,6 +489,7 @@ void Puller::NoteReceived(Pull& pull, uint64_t bytes) {
     ++pulls_done_;
     slots_pulled_ += SlotsIn(pull.runs);
     pull_time_ += took;
+    times_.Note(pull.source, Seconds(took));
     const auto weight = static_cast<int64_t>(std::min(pulls_done_, 4 * kPullsToCompare));
     recent_pull_time_ += (took - recent_pull_time_) / weight;
   }
@@ -530,7 +539,6 @@ Task<> Puller::Receive(Pull& pull) {
   pb::Pull request;
   request.set_job(task_->state.job.id());
   SetRange(request, task_->places);
-  request.set_others_wait(task_->worker.counters.wave_pullers > 1);
   for (const SlotRange run : pull.runs) {
     SetRange(*request.add_runs(), run);
     if (!job_->has_waves()) continue;
@@ -541,7 +549,7 @@ Task<> Puller::Receive(Pull& pull) {
   }
   pull.awaits_answer = pull.peer.id() != task_->worker.id;
   RpcClient::Call call =
-      co_await task_->worker.rpc.Open(pull.peer, kPullPatience + task_->state.slack);
+      co_await task_->worker.rpc.Open(pull.peer, kPullTimeout + task_->state.slack);
   co_await call->Send(request);
   pb::PullReply reply;
   co_await call->Receive(reply);

@@ -14,6 +14,7 @@
 
 #include "cluster/worker/exchange/order/intake.h"
 #include "cluster/worker/exchange/order/pull_queue.h"
+#include "cluster/worker/exchange/order/pull_times.h"
 #include "cluster/worker/exchange/task_context.h"
 #include "runtime/base/task_group.h"
 
@@ -118,6 +119,7 @@ class Puller {
   Duration wasted_{};               // In pulls that were cut off because their runs moved.
   size_t runs_at_once_ = SIZE_MAX;  // In one pull.
   size_t asked_again_ = 0;
+  PullTimes times_;
   Instant reported_;
   std::map<WorkerId, Duration> unanswered_for_;  // Also in pulls that have been given up.
 

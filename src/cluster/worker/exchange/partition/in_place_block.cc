@@ -196,7 +196,7 @@ Task<> AddInPlaceBlock(RunMaker& maker) {
   PresentFiles files;
   const auto find = [&] { files = FindFiles(source.block().in_place(), totals.has_sequence()); };
   co_await ReadFiles(host, find);
-  if (!maker.has_witness() && files.rewritten.empty() &&
+  if (!maker.has_auditor() && files.rewritten.empty() &&
       PaysToPick(maker.plan(), source, kRowReadBytes) && RowBlock::Fits(source)) {
     RowBlock rows(host, source.block());
     co_return co_await AddPicked(rows, maker);
@@ -220,7 +220,7 @@ Task<> TouchFiles(Host& host, const pb::InputUnit& extents) {
   const auto find = [&] { files = FindFiles(extents, /*may_be_rewritten=*/true); };
   const Result<> found = co_await Try(ReadFiles(host, find));
   if (!found.ok() && !posix::IsIoError(found.error().what())) throw Error(found.error());
-  const Instant last = host.Now() + 2s;
+  const Instant last = host.Now() + kLookupTimeout;
   for (const pb::Extent& extent : files.extents.extents()) {
     if (host.Now() > last) break;
     if (extent.end() == 0) continue;

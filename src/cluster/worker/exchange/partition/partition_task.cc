@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "cluster/protocol/task_memory.h"
+#include "cluster/protocol/waves.h"
 #include "cluster/worker/exchange/partition/in_place_block.h"
 #include "cluster/worker/exchange/partition/run_maker.h"
 #include "cluster/worker/exchange/partition/stored_block.h"
@@ -45,8 +46,9 @@ Task<bool> WithOwnCopy(WorkerContext& worker, const pb::BlockSource& source,
   co_return done.ok();
 }
 
-// Has the witness read for itself the few records that appear.
-Task<> Testify(WorkerContext& worker, StoredBlock& stored, BlockWitness& witness, RunMaker& maker) {
+// Has the auditor read for itself the few records that appear.
+Task<> AuditAppearing(WorkerContext& worker, StoredBlock& stored, BlockAuditor& auditor,
+                      RunMaker& maker) {
   const pb::BlockSource& source = maker.source();
   const pb::Digest& totals = source.block().digest();
   if (maker.room() < totals.bytes()) co_await maker.Flush();
@@ -63,7 +65,7 @@ Task<> Testify(WorkerContext& worker, StoredBlock& stored, BlockWitness& witness
       bytes = std::accumulate(sizes.begin(), sizes.end(), uint64_t{0});
       largest = std::ranges::max_element(sizes) - sizes.begin();
       if (sizes[largest] <= maker.room())
-        witness.ReadAppearing(maker.InSource(records), blob, done.bytes, maker.Unused());
+        auditor.ReadAppearing(maker.InSource(records), blob, done.bytes, maker.Unused());
     };
     if (!co_await WithOwnCopy(worker, source, read)) {
       throw Error(ErrorKind::kNotFound, "this worker's copy of a block was lost as it was read");
@@ -111,25 +113,25 @@ bool PicksFromStored(const ExchangePlan& plan, const pb::BlockSource& source) {
   return PaysToPick(plan, source, ShareToRead(plan, source) < 1.0 / 3 ? 0 : kPageBytes);
 }
 
-// `witness` may be null.
-Task<> AddStoredBlock(TaskContext& task, BlockWitness* witness, RunMaker& maker) {
+// `auditor` may be null.
+Task<> AddStoredBlock(TaskContext& task, BlockAuditor* auditor, RunMaker& maker) {
   const pb::BlockSource& source = maker.source();
   StoredBlock stored(task.worker, source, task.state.failed_holders);
   const std::function<void(BlobReader&)> only_open = [](BlobReader& /*blob*/) {};
-  if (witness != nullptr && witness->ExpectsFew()) {
+  if (auditor != nullptr && auditor->ExpectsFew()) {
     if (co_await WithOwnCopy(task.worker, source, only_open)) {
-      co_await Testify(task.worker, stored, *std::exchange(witness, nullptr), maker);
+      co_await AuditAppearing(task.worker, stored, *std::exchange(auditor, nullptr), maker);
       maker.Begin(source, nullptr);
     }
   }
-  const bool picks = witness == nullptr && PicksFromStored(maker.plan(), source);
+  const bool picks = auditor == nullptr && PicksFromStored(maker.plan(), source);
   co_await (picks ? AddPicked(stored, maker) : AddAllRecords(stored, maker));
 }
 
 // What the task wants for the block. Of picked records, chance may give it some more than the mean.
 uint64_t BytesWanted(const ExchangePlan& plan, const pb::BlockSource& source) {
   const pb::Digest& block = source.block().digest();
-  if (!source.block().has_in_place() && !source.mixed().witnessed() &&
+  if (!source.block().has_in_place() && !source.mixed().audited() &&
       PicksFromStored(plan, source)) {
     const auto all = static_cast<double>(PickedBytesFor(block.records(), block.bytes()));
     return static_cast<uint64_t>(1.25 * ShareToRead(plan, source) * all) + PickedBytesFor(0, 0);
@@ -140,10 +142,7 @@ uint64_t BytesWanted(const ExchangePlan& plan, const pb::BlockSource& source) {
 }
 
 std::vector<CellRange> PlacesWanted(const pb::ExchangeJob& job, const pb::RunTask& request) {
-  std::vector<CellRange> places;
-  for (const pb::CellRange& range : request.wanted().empty() ? job.wanted() : request.wanted()) {
-    places.push_back(CellsOf(range));
-  }
+  std::vector<CellRange> places = WantedOf(job, request);
   if (places.empty()) places.push_back({.end = job.cells()});
   return places;
 }
@@ -184,19 +183,18 @@ Task<> MakeRun(TaskContext& task, const pb::RunTask& request) {
   const MemoryPool::Grant grant = co_await task.Begin(
       pb::TaskId::PARTITION, std::min(bytes, LargeTaskBytesMax(worker.memory)), bytes_min);
   RunMaker maker(task, request, plan, grant.bytes());
-  std::deque<BlockWitness> witnesses;
+  std::deque<BlockAuditor> auditors;
   for (const pb::BlockSource& source : request.blocks()) {
-    BlockWitness* const witness = source.mixed().witnessed()
-                                      ? &witnesses.emplace_back(task.state.job.mix(), source)
-                                      : nullptr;
-    maker.Begin(source, witness);
+    BlockAuditor* const auditor =
+        source.mixed().audited() ? &auditors.emplace_back(task.state.job.mix(), source) : nullptr;
+    maker.Begin(source, auditor);
     co_await (source.block().has_in_place() ? AddInPlaceBlock(maker)
-                                            : AddStoredBlock(task, witness, maker));
+                                            : AddStoredBlock(task, auditor, maker));
     maker.EndBlock();
   }
   KeptRun parts = co_await maker.Finish();
   pb::TaskStatus report;
-  for (const BlockWitness& witness : witnesses) *report.add_appearances() = witness.Finish();
+  for (const BlockAuditor& auditor : auditors) *report.add_appearances() = auditor.Finish();
   task.state.runs.Add(slots, {.parts = std::move(parts),
                               .places = PlacesWanted(task.state.job, request),
                               .appearances = report.SerializeAsString(),
@@ -209,11 +207,9 @@ bool IsMade(const JobState& state, const pb::RunTask& request) {
   const auto is_ready = [&](CellRange places) {
     return state.runs.StateOf(slots, places) == pb::PullReply::READY;
   };
-  const auto is_witnessed = [](const pb::BlockSource& source) {
-    return source.mixed().witnessed();
-  };
+  const auto is_audited = [](const pb::BlockSource& source) { return source.mixed().audited(); };
   return std::ranges::all_of(PlacesWanted(state.job, request), is_ready) &&
-         (std::ranges::none_of(request.blocks(), is_witnessed) ||
+         (std::ranges::none_of(request.blocks(), is_audited) ||
           !state.runs.AppearancesOf(slots).empty());
 }
 

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/protocol/waves.h"
 #include "cluster/worker/exchange/test_worker.h"
 #include "records/files/storage.h"
 #include "records/order/mixture.h"
@@ -43,10 +44,7 @@ class PartitionTaskTest : public testing::Test {
     return bytes;
   }
 
-  void Want(const std::vector<CellRange>& places) {
-    request_.clear_wanted();
-    for (const CellRange range : places) SetRange(*request_.add_wanted(), range);
-  }
+  void Want(const std::vector<CellRange>& places) { SetWanted(request_, places); }
 
   Records RecordsAt(const JobState& state, const std::vector<CellRange>& places) {
     Records records;

@@ -32,7 +32,7 @@ double ShareToRead(const ExchangePlan& plan, const pb::BlockSource& source);
 // Whether to pick from a block in which a read costs as much as `read_bytes` more bytes do.
 bool PaysToPick(const ExchangePlan& plan, const pb::BlockSource& source, uint64_t read_bytes);
 
-// For the block that the maker has begun, without a witness. Throws as `block` does.
+// For the block that the maker has begun, without an auditor. Throws as `block` does.
 Task<> AddPicked(SeekableBlock& block, RunMaker& maker);
 
 }  // namespace eshuf

@@ -43,10 +43,10 @@ std::span<char> RunMaker::Buffer() const {
   return free_.subspan((free_.size() - kChunkBytes) / 16 * 16, kChunkBytes);
 }
 
-void RunMaker::Begin(const pb::BlockSource& source, BlockWitness* witness) {
+void RunMaker::Begin(const pb::BlockSource& source, BlockAuditor* auditor) {
   source_ = &source;
   excluded_ = NumberSet::Unpack(source.mixed().excluded());
-  witness_ = witness;
+  auditor_ = auditor;
   const auto& sent = request_->dictionaries();
   const auto own = std::ranges::find(sent, source.block().dictionary(), DictionaryId);
   dictionary_ = own == sent.end() ? std::string_view() : *own;
@@ -79,7 +79,7 @@ SourceBlock RunMaker::InSource(const NumberedBlock& records) const {
 void RunMaker::Add(SourceBlock records) {
   records_ += records.records.sizes.size();
   blocks_.push_back(std::move(records));
-  witnesses_.push_back(witness_);
+  auditors_.push_back(auditor_);
 }
 
 bool RunMaker::ReadsOnce() const {
@@ -95,11 +95,11 @@ void RunMaker::AddUnread(NumberedBlock records, StoredBlock stored, uint64_t off
                          .room = room,
                          .repeats = source_->mixed().repeat() > kBillion,
                          .block = blocks_ended_,
-                         .witness = witness_,
-                         .unseen = witness_ != nullptr ? InSource(records) : SourceBlock()});
+                         .auditor = auditor_,
+                         .unseen = auditor_ != nullptr ? InSource(records) : SourceBlock()});
   records_ += records.sizes.size();
   blocks_.push_back(InSource(records));
-  witnesses_.push_back(nullptr);
+  auditors_.push_back(nullptr);
 }
 
 Task<> RunMaker::WhileNaming(const Unread& unread, Task<> read) {
@@ -117,7 +117,7 @@ Task<> RunMaker::Scatter(std::span<const NumberedBlock> part, std::span<char> sc
     if (const auto found = unread_.find(part.front().sizes.data()); found != unread_.end()) {
       Unread& unread = found->second;
       const ByteSink see_and_add = [&](std::string_view bytes) {
-        if (unread.witness != nullptr) unread.witness->SeeNext(unread.unseen, bytes);
+        if (unread.auditor != nullptr) unread.auditor->SeeNext(unread.unseen, bytes);
         run->Add(bytes);
       };
       co_await WhileNaming(
@@ -153,25 +153,57 @@ Task<> RunMaker::WritePart(RunParts& parts) {
   if (!run_.back().on_disk) co_return co_await Scatter(part, scratch);
   for (auto& [sizes, unread] : std::exchange(unread_, {})) {
     co_await WhileNaming(unread, unread.stored.Read(unread.offset, unread.room));
-    if (unread.witness != nullptr)
-      co_await worker.host.Offload([&] { unread.witness->SeeAll(unread.unseen); });
+    if (unread.auditor != nullptr)
+      co_await worker.host.Offload([&] { unread.auditor->SeeAll(unread.unseen); });
   }
   co_await worker.host.Offload(
       [&] { WriteRun(plan, part, scratch, *run_.back().file, run_.back().offset); });
   worker.counters.bytes_spilled += bytes;
 }
 
+Task<> RunMaker::TryToRead(const uint32_t* key, int& blocks_read) {
+  WorkerContext& worker = task_->worker;
+  Unread& unread = unread_.at(key);
+  const bool evicts = OutgrowsCache(*task_);
+  const Result<> read = co_await Try(worker.host.Offload([&] {
+    BlobReader blob(worker.blobs, request_->blocks(unread.block).block().blob());
+    blob.Read(unread.offset, unread.room);
+    if (evicts) blob.Evict();
+  }));
+  if (!read.ok()) co_return;
+  ShowProgress(++blocks_read);
+  unread.is_in_room = true;
+}
+
+Task<> RunMaker::ReadAhead() {
+  WorkerContext& worker = task_->worker;
+  std::vector<const uint32_t*> keys;
+  keys.reserve(unread_.size());
+  for (const auto& [key, unread] : unread_) keys.push_back(key);
+  int blocks_read = std::max(blocks_ended_ - static_cast<int>(keys.size()), 0);
+  co_await ForEach(worker.host, keys.size(), worker.disks.all().size(),
+                   [&](size_t index) { return TryToRead(keys[index], blocks_read); });
+  for (const uint32_t* key : keys) {
+    Unread& unread = unread_.at(key);
+    if (!unread.is_in_room) continue;
+    if (unread.auditor != nullptr)
+      co_await worker.host.Offload([&] { unread.auditor->SeeAll(unread.unseen); });
+    unread_.erase(key);
+  }
+}
+
 Task<> RunMaker::Flush() {
-  if (std::ranges::any_of(witnesses_, std::identity())) {
+  if (task_->worker.disks.several() && unread_.size() > 1) co_await ReadAhead();
+  if (std::ranges::any_of(auditors_, std::identity())) {
     co_await task_->worker.host.Offload([&] {
       for (size_t i = 0; i < blocks_.size(); ++i) {
-        if (witnesses_[i] != nullptr) witnesses_[i]->SeeAll(blocks_[i]);
+        if (auditors_[i] != nullptr) auditors_[i]->SeeAll(blocks_[i]);
       }
     });
   }
   for (RunParts parts(*plan_, blocks_); !parts.done();) co_await WritePart(parts);
   blocks_.clear();
-  witnesses_.clear();
+  auditors_.clear();
   unread_.clear();
   records_ = 0;
   free_ = memory_;
@@ -181,7 +213,7 @@ Task<KeptRun> RunMaker::Finish() {
   // Only a part says which places the run holds, so it has one even without records.
   if (run_.empty() && blocks_.empty()) {
     blocks_.emplace_back();
-    witnesses_.push_back(nullptr);
+    auditors_.push_back(nullptr);
   }
   co_await Flush();
   co_return std::move(run_);

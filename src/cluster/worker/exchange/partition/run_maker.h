@@ -8,7 +8,7 @@
 #include <string_view>
 #include <vector>
 
-#include "cluster/worker/exchange/partition/block_witness.h"
+#include "cluster/worker/exchange/partition/block_auditor.h"
 #include "cluster/worker/exchange/partition/stored_block.h"
 #include "cluster/worker/exchange/task_context.h"
 #include "runtime/base/memory.h"
@@ -44,12 +44,12 @@ class RunMaker {
     return Carve<T>(free_, count);
   }
 
-  // The records that follow are of this block. Unless it is null, `witness` is shown them all at
+  // The records that follow are of this block. Unless it is null, `auditor` is shown them all at
   // the next Flush. Both must last until then.
-  void Begin(const pb::BlockSource& source, BlockWitness* witness);
+  void Begin(const pb::BlockSource& source, BlockAuditor* auditor);
   void EndBlock();
 
-  [[nodiscard]] bool has_witness() const { return witness_ != nullptr; }
+  [[nodiscard]] bool has_auditor() const { return auditor_ != nullptr; }
   [[nodiscard]] SourceBlock InSource(const NumberedBlock& records) const;
 
   void Add(SourceBlock records);
@@ -71,9 +71,15 @@ class RunMaker {
     std::span<char> room;
     bool repeats;  // Later appearances of its records are taken from the room.
     int block;     // Of the request.
-    BlockWitness* witness;
-    SourceBlock unseen;  // By the witness. Empty without one.
+    BlockAuditor* auditor;
+    SourceBlock unseen;  // By the auditor. Empty without one.
+    bool is_in_room = false;
   };
+
+  // Reads the unread blocks into their rooms from several disks at once. One that this worker
+  // cannot read stays unread.
+  Task<> ReadAhead();
+  Task<> TryToRead(const uint32_t* key, int& blocks_read);
 
   Task<> WritePart(RunParts& parts);
   Task<> Scatter(std::span<const NumberedBlock> part, std::span<char> scratch);
@@ -91,9 +97,9 @@ class RunMaker {
   const pb::BlockSource* source_ = nullptr;
   NumberSet excluded_;  // Of that block. So is the next, if the request has it.
   std::string_view dictionary_;
-  BlockWitness* witness_ = nullptr;
+  BlockAuditor* auditor_ = nullptr;
   std::vector<SourceBlock> blocks_;
-  std::vector<BlockWitness*> witnesses_;      // Of each of those.
+  std::vector<BlockAuditor*> auditors_;       // Of each of those.
   std::map<const uint32_t*, Unread> unread_;  // By the place of their sizes.
   uint64_t records_ = 0;
   KeptRun run_;

@@ -85,7 +85,7 @@ Task<> StoredBlock::ReadRemote(uint64_t offset, std::span<char> into) {
                          });
   }
   RemoteBlobStream stream(worker_->rpc, source_->block().blob(), holders, offset, into.size(),
-                          kFrameHoldPatience);
+                          kFrameHoldTimeout);
   const Result<> read = co_await Try(stream.ReadAll(into));
   for (const pb::Peer& holder : std::span(holders).first(stream.holders_failed())) {
     failed_holders_->insert(WorkerId(holder.id()));

@@ -52,9 +52,9 @@ Task<std::unique_ptr<Counted>> Outbox::AwaitPace(uint64_t bytes, uint64_t unsent
   unsent_bytes_max_ = unsent_bytes_max;
   while (unsent_bytes() + bytes_being_made_ + (bytes / 2) > unsent_bytes_max) {
     if (pulls_ > 0 || bytes_being_made_ > 0) last_busy_ = host.Now();
-    const Duration patience = pulls_held_ > 0 ? kStatusWait : kDeadAfter;
+    const Duration timeout = pulls_held_ > 0 ? kStatusWait : kDeadAfter;
     is_unheeded_ |= host.Now() - last_busy_ >= kDeadAfter;
-    if (is_unheeded_ || host.Now() - last_busy_ >= patience) break;
+    if (is_unheeded_ || host.Now() - last_busy_ >= timeout) break;
     if (unsent_bytes() + bytes_being_made_ == 0) break;
     co_await WaitAtMost(host, changed_, kReviewInterval);
   }
@@ -87,7 +87,7 @@ Task<> Outbox::Pack(uint64_t bytes_wanted) {
 // room while the link has other work.
 Task<RunPart> Outbox::TakeRoom(uint64_t bytes, uint64_t bytes_to_follow) {
   Host& host = worker_->host;
-  const Instant patience_end = host.Now() + 2 * kStatusWait;
+  const Instant deadline = host.Now() + 2 * kStatusWait;
   co_await Pack(2 * bytes);
   while (room_->CouldHave(bytes) && !room_->Has(bytes)) {
     const std::vector<SlotRange> movable = Movable();
@@ -95,7 +95,7 @@ Task<RunPart> Outbox::TakeRoom(uint64_t bytes, uint64_t bytes_to_follow) {
     const auto oldest = std::ranges::min_element(movable, {}, serial);
     const bool lags = oldest != movable.end() &&
                       (runs_added_ - serial(*oldest)) * bytes > kPacesToLag * unsent_bytes_max_;
-    if (!lags && unsent_bytes() > 0 && host.Now() < patience_end) {
+    if (!lags && unsent_bytes() > 0 && host.Now() < deadline) {
       co_await WaitAtMost(host, changed_, kReviewInterval / 4);
       co_await Pack(bytes);
     } else if (oldest != movable.end()) {

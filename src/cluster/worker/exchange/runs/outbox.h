@@ -68,8 +68,6 @@ class Outbox {
 
   [[nodiscard]] uint64_t unsent_bytes() const;
 
-  [[nodiscard]] uint64_t runs_added() const { return runs_added_; }
-
   // Notified when a run comes, goes or is sent.
   Signal& changed() { return changed_; }
 

@@ -1,0 +1,42 @@
+# Notices beside jobs
+
+## The problem
+
+`bench.epoch.unsteady noticed:5` did not commit in 160 s, and notices ran out beside jobs. Nobody knew what either waited for.
+
+## What the links allow
+
+One of 48 machines leaves every 5 s with three shares of the dataset. That is 144 MB/s of copies, on links that carry 240 MB/s in all. The job gets the other 96 MB/s for its 11.5 GB,
+and each leaver takes a 48th of what it has done. So full links would end it after 240 s × ln 2 = 166 s, and 93% of them after about 220 s. **No exchange could have committed in 160 s.**
+The benchmark's ideal of about 50 s leaves the dataset's copies out.
+
+## On real processes
+
+One run had 48 workers with 36 MB each and links of 6 Mbit/s, which keeps those ratios. The machine was overloaded, so the figures are rough.
+
+- The links carried 75% of their capacity. About 30 senders were full, while new machines have little to send. The copies need 60%.
+- The job waited for nothing but the links. It reached 57% after 180 s, and stood between 45% and 56% until 330 s, since the leavers took as much as it gained.
+- 46 of 60 notices ran out. All drains waited for their data, and none for the job. The healer was mostly two to five machines behind. No block was lost.
+
+## In the simulator
+
+With `churn_sweep --only 5 0 0 --jobs --remove-epochs`, 27 of 117 notices ran out in six seeds. In the seed that I traced, the late drains had copied their blocks in about half of the notice, and then waited for the job to let their worker go.
+
+`--only 10 0 0 --machines 24 --bytes 48000000 --blocks 800 --seconds 330` is nearer to the benchmark:
+
+| capacity | job | runs | notices that ran out | blocks lost | epochs |
+|---|---|---|---|---|---|
+| 2 | no | 1 | 16 of 30 | 0 | |
+| 2 | yes | 2 | all | 0 | 0 |
+| 1.67 | no | 1 | 20 of 29 | 0 | |
+| 1.67 | yes | 2 | 55 of 58 | 4 and 2 | 0 |
+
+So notices also run out without a job, and below twice the capacity a job beside them costs blocks. Jobs yield only to last copies here, since a notice is no loss.
+The pause of jobs has no part in that. Seeds 1 to 3 at 1.67 times lost 2, 10 and 8 blocks before it, and 2, 4 and 8 with it.
+
+## What failed
+
+The healer copies for all drains at once, so I guessed that none ends before the whole backlog does. Copying for the oldest drain first changed nothing in the four cases above,
+and in the smaller one 39 of 116 notices ran out. It was not kept.
+
+Pausing jobs for a drain that is behind is untried. It might save the blocks, but it cannot end the job.

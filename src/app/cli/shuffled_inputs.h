@@ -1,0 +1,45 @@
+// What was shuffled, as `audit` and `show` are told it.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <string>
+#include <vector>
+
+#include "app/cli/option_checks.h"
+#include "records/format/manifest.h"
+#include "records/format/parquet_header.h"
+#include "records/input/input.h"
+#include "records/input/recipe_inputs.h"
+
+namespace eshuf {
+
+struct ShuffledInputs {
+  void AddOptions(CLI::App& command) {
+    command.add_option("--input", paths, "What was shuffled, in the same order. A job needs none");
+    command.add_option("--format", format, "Of the input. Default: the manifest's");
+    AddSelectionOptions(command, columns, where);
+    command
+        .add_option("--exclude", exclude,
+                    "For a folder: the excluded records, if they are too many for its manifest")
+        ->type_name("FILE")
+        ->allow_extra_args(false);
+  }
+
+  // `output` is the epoch's format.
+  [[nodiscard]] Inputs List(const Manifest& manifest, const pb::Format& output) const {
+    Inputs inputs =
+        ListSources(paths, format.empty() ? manifest.format : format,
+                    Selecting(columns, where, {.rules = {.mode = RuleOptions::Mode::kOff}}));
+    AcceptAsTheyAre(inputs);
+    if (IsParquet(output)) inputs.format.set_header(output.header());  // For its rows' version.
+    return inputs;
+  }
+
+  std::vector<std::string> paths;
+  std::string format;
+  std::vector<std::string> columns;
+  std::string where;
+  std::vector<std::string> exclude;
+};
+
+}  // namespace eshuf
