@@ -1,8 +1,11 @@
 """Fixtures of the black-box tests. ESHUF_BINARY names the program; the default is build/eshuf."""
 
 import contextlib
+import ctypes
 import os
+import random
 import signal
+import subprocess
 
 import pytest
 
@@ -11,6 +14,8 @@ pytest_plugins = ["hanging_mount", "nodes", "released", "s3_server"]
 
 from harness import Cluster, Eshuf, hold_port, new_name  # noqa: E402
 
+SEED = os.environ.get("ESHUF_TEST_SEED", "1")  # Tests draw their inputs from the module `random`.
+CLONE_NEWNET = 0x40000000
 SLOW_FILES = {"test_guide", "test_memory", "test_packages", "test_uniformity"}
 LONGEST_TEST = "test_two_machines_lost_at_once[False]"  # It runs first, so that it ends in time.
 
@@ -20,6 +25,24 @@ def pytest_configure():
     signal.signal(signal.SIGINT, signal.default_int_handler)
     # Or LLVM's OpenMP leaves a file in /dev/shm for each loader worker that PyTorch forks.
     os.environ["KMP_INIT_AT_FORK"] = "FALSE"
+
+
+def pytest_collection_finish(session):
+    """A dead worker's peers go on dialling its port, which the kernel may lend to another test. So
+    each process has a network of its own, but for the large tests, which download programs."""
+    if os.geteuid() != 0 or any(item.get_closest_marker("large") for item in session.items):
+        return
+    if ctypes.CDLL(None).unshare(CLONE_NEWNET) == 0:  # A container may forbid it.
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_runtest_setup(item):
+    random.seed(f"{SEED} {item.nodeid}")
+
+
+def pytest_terminal_summary(terminalreporter):
+    terminalreporter.write_line(f"ESHUF_TEST_SEED={SEED}")
 
 
 @pytest.hookimpl(tryfirst=True)
