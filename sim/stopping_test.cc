@@ -340,6 +340,27 @@ TEST(Stopping, AHostGoesOnceEveryNodeHasSaidThatItStays) {
   PlaySeeds({.machines = 3, .coordinators = 3}, SignalANewHostBesideRunningNodes);
 }
 
+// A node that wakes from a pause can call once before it acts on the signal that came meanwhile.
+Task<> WakeANodeAfterItsSignal(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 20);
+  Nodes others(cluster);
+  for (const size_t machine : {1, 2}) others.StopMachine(machine, 24h);
+  Nodes host(cluster);
+  host.StopHost(0, 0s);
+  co_await cluster.client.Sleep(kNoticeSpread + 3s);
+  RpcClient rpc(cluster.client, MakeClusterPass(std::string(kSecret)));
+  NoticeGiver notice(rpc, AsLeaving(cluster, cluster.machines[0]), kNotice);
+  co_await WaitAtMost(cluster.client, notice.FollowHosts(), kHeartbeatInterval);
+  co_await cluster.client.Sleep(2 * kHeartbeatInterval);
+  co_await WaitAtMost(cluster.client, notice.Give(), 1min);
+  EXPECT_EQ(host.running(), 1);
+}
+
+// No machine is left to take the third copies, so the drain goes on.
+TEST(Stopping, AHostStaysForANodeThatCallsOnceBeforeItActsOnItsSignal) {
+  PlaySeeds({.machines = 3, .coordinators = 3}, WakeANodeAfterItsSignal);
+}
+
 // Its notice lapses, so the others drain onto its worker. All that it has heard is older than that.
 Task<> PauseADrainedHost(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 100'000, 20);
