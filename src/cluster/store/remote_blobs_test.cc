@@ -7,6 +7,7 @@
 #include "cluster/protocol/blobs.pb.h"
 #include "runtime/base/task_group.h"
 #include "runtime/io/real_host.h"
+#include "runtime/io/test_address.h"
 
 namespace eshuf {
 namespace {
@@ -58,7 +59,7 @@ class ResumingBlob : public testing::Test {
   std::vector<uint64_t> sizes_asked_;
   bool stands_still_ = false;
   std::unique_ptr<RealHost> host_ = RealHost::Make();
-  std::unique_ptr<Listener> listener_ = host_->network().Listen("127.0.0.1:0");
+  std::unique_ptr<Listener> listener_ = host_->network().Listen(AnyOwnPort());
   RpcServer server_{*host_, std::string(kSecret), kHolderId, [] { return int64_t{0}; }};
   TaskGroup serving_{*host_};
 };

@@ -4,6 +4,7 @@
 
 #include "runtime/base/task_group.h"
 #include "runtime/io/real_host.h"
+#include "runtime/io/test_address.h"
 
 namespace eshuf {
 namespace {
@@ -35,7 +36,7 @@ class Link : public testing::Test {
 
   bool make_way_ = false;
   std::unique_ptr<RealHost> host_ = RealHost::Make();
-  std::unique_ptr<Listener> listener_ = host_->network().Listen("127.0.0.1:0");
+  std::unique_ptr<Listener> listener_ = host_->network().Listen(AnyOwnPort());
   RpcServer server_{*host_, "secret", 0, [] { return 0; }};
   RpcClient rpc_{*host_, MakeClusterPass("secret")};
   CoordinatorLink link_{rpc_, {listener_->address()}};

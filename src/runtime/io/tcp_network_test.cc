@@ -10,6 +10,7 @@
 #include "runtime/io/address.h"
 #include "runtime/io/real_host.h"
 #include "runtime/io/stream_io.h"
+#include "runtime/io/test_address.h"
 
 namespace eshuf {
 namespace {
@@ -53,7 +54,7 @@ class Tcp : public testing::Test {
   }
 
   std::unique_ptr<RealHost> host_ = RealHost::Make();
-  std::unique_ptr<Listener> listener_ = host_->network().Listen("127.0.0.1:0");
+  std::unique_ptr<Listener> listener_ = host_->network().Listen(AnyOwnPort());
   std::unique_ptr<Stream> client_ = std::move(Connect(listener_->address()).value());
   std::unique_ptr<Stream> server_ = host_->Run(listener_->Accept());
 };
@@ -154,8 +155,9 @@ TEST_F(Tcp, ARestartedServerGetsItsPortBackButASecondOneDoesNot) {
 }
 
 TEST_F(Tcp, ConnectsByNameAlsoAfterCancelledLookups) {
+  const auto named = host_->network().Listen("127.0.0.1:0");
   const std::string address =
-      JoinAddress({.host = "localhost", .port = SplitAddress(listener_->address()).port});
+      JoinAddress({.host = "localhost", .port = SplitAddress(named->address()).port});
   for (int i = 0; i < 20; ++i) {
     static_cast<void>(host_->Run(Try(Within(*host_, 0s, "", host_->network().Connect(address)))));
   }

@@ -10,6 +10,7 @@
 #include "runtime/base/task_group.h"
 #include "runtime/io/real_host.h"
 #include "runtime/io/stream_io.h"
+#include "runtime/io/test_address.h"
 
 namespace eshuf {
 
@@ -39,7 +40,7 @@ struct TestFleet {
   Fleet fleet() { return {*host, rpc, membership, scheduler}; }
 
   std::unique_ptr<RealHost> host = RealHost::Make();
-  std::unique_ptr<Listener> listener = host->network().Listen("127.0.0.1:0");
+  std::unique_ptr<Listener> listener = host->network().Listen(AnyOwnPort());
   RpcServer server{*host, "secret", kServerId, [] { return 0; }};
   RpcClient rpc{*host, MakeClusterPass("secret")};
   Membership membership{*host, server};

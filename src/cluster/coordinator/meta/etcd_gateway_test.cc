@@ -9,6 +9,7 @@
 #include "runtime/base/base64.h"
 #include "runtime/io/rank.h"
 #include "runtime/io/real_host.h"
+#include "runtime/io/test_address.h"
 #include "runtime/net/http_server.h"
 
 namespace eshuf {
@@ -57,7 +58,7 @@ class EtcdLineTest : public testing::Test {
     co_await reply.Send(JsonResponse(nlohmann::json::object()));
   }
 
-  std::unique_ptr<Listener> listener_ = host_->network().Listen("127.0.0.1:0");
+  std::unique_ptr<Listener> listener_ = host_->network().Listen(AnyOwnPort());
   HttpClient http_{*host_};
   EtcdGateway gateway_{*host_, http_, {"http://" + listener_->address()}};
   std::vector<std::string> served_;
@@ -92,7 +93,7 @@ Task<> AnswerOnlySmallPages(const HttpRequest& request, HttpReply& reply) {
 
 TEST(EtcdPages, AListingOfAllAndTheMembersComparisonGetPastWideValues) {
   const std::unique_ptr<RealHost> host = RealHost::Make();
-  const std::unique_ptr<Listener> listener = host->network().Listen("127.0.0.1:0");
+  const std::unique_ptr<Listener> listener = host->network().Listen(AnyOwnPort());
   HttpClient http(*host);
   EtcdGateway gateway(*host, http, {"http://" + listener->address()});
   TaskGroup serving(*host);
@@ -130,7 +131,7 @@ struct WideMember {
 
 TEST(EtcdPages, NoListingAsksForManyWideValuesAtOnce) {
   const std::unique_ptr<RealHost> host = RealHost::Make();
-  const std::unique_ptr<Listener> listener = host->network().Listen("127.0.0.1:0");
+  const std::unique_ptr<Listener> listener = host->network().Listen(AnyOwnPort());
   HttpClient http(*host);
   EtcdGateway gateway(*host, http, {"http://" + listener->address()});
   WideMember member;

@@ -15,6 +15,7 @@
 #include "cluster/coordinator/meta/memory_meta_store.h"
 #include "runtime/base/bytes.h"
 #include "runtime/io/real_host.h"
+#include "runtime/io/test_address.h"
 
 namespace eshuf {
 namespace {
@@ -49,10 +50,7 @@ class EtcdProcess {
   }
 
   static constexpr int kClientPort = 7502;
-  static std::string Address(int port) {
-    const pid_t own = getpid();
-    return fmt::format("127.{}.{}.{}:{}", 64 + (own >> 16), (own >> 8) & 255, own & 255, port);
-  }
+  static std::string Address(int port) { return fmt::format("{}:{}", OwnLoopback(), port); }
   static std::string Url(int port) { return "http://" + Address(port); }
 
  private:

@@ -10,6 +10,7 @@
 #include "runtime/base/checksum.h"
 #include "runtime/base/test_folder.h"
 #include "runtime/io/real_host.h"
+#include "runtime/io/test_address.h"
 #include "runtime/net/rpc.h"
 
 namespace eshuf {
@@ -94,8 +95,8 @@ class LoadServiceTest : public testing::Test {
 
   Task<> RunOneWorker(std::string name) {
     const auto disk = OpenRealDisk(folder_.Path(name));
-    const auto rpc = host_->network().Listen("127.0.0.1:0");
-    const auto http = host_->network().Listen("127.0.0.1:0");
+    const auto rpc = host_->network().Listen(AnyOwnPort());
+    const auto http = host_->network().Listen(AnyOwnPort());
     DiskSet disks(*disk);
     co_await RunWorker(*host_, disks, *rpc, *http,
                        {.name = name,
@@ -115,7 +116,7 @@ class LoadServiceTest : public testing::Test {
 
   TestFolder folder_;
   std::unique_ptr<RealHost> host_ = RealHost::Make();
-  std::unique_ptr<Listener> listener_ = host_->network().Listen("127.0.0.1:0");
+  std::unique_ptr<Listener> listener_ = host_->network().Listen(AnyOwnPort());
   RpcServer coordinator_{*host_, std::string(kSecret), 0, [] { return 0; }};
   RpcClient client_{*host_, UploadPass()};
   std::map<std::string, pb::Heartbeat> workers_;
