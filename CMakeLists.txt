@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(eshuf VERSION 0.6.0 LANGUAGES CXX)
+project(eshuf VERSION 0.5.0 LANGUAGES CXX)
 
 if(NOT CMAKE_CXX_COMPILER_ID STREQUAL "Clang" OR CMAKE_CXX_COMPILER_VERSION VERSION_LESS 19)
   message(FATAL_ERROR "eshuf needs clang 19 or later: g++ 12 destroys temporaries in co_await twice")

@@ -1,5 +1,5 @@
 # The image that the Helm chart runs. After scripts/package, in the checkout:
-#   docker build -f packaging/Dockerfile -t eshuf:0.6.0 .
+#   docker build -f packaging/Dockerfile -t eshuf:0.5.0 .
 ARG BASE=docker.io/library/debian:12-slim
 FROM ${BASE}
 

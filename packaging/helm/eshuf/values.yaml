@@ -1,6 +1,6 @@
 # docs/kubernetes.md is the manual of this chart.
 
-# Made from packaging/Dockerfile, such as registry.example.com/eshuf:0.6.0.
+# Made from packaging/Dockerfile, such as registry.example.com/eshuf:0.5.0.
 image: ""
 imagePullPolicy: IfNotPresent
 imagePullSecrets: []
