@@ -20,14 +20,10 @@ from stored_cluster import (
     CSV_HEADER,
     CSV_ROWS,
     DOCUMENTS,
-    FILTER,
-    FILTERED,
     FROM_SOURCES,
     HEADED_ROWS,
     LINES,
     MIXTURE,
-    PASSED,
-    ROLES,
     SAMPLE_KEYS,
     SOURCES,
     TEXT,
@@ -138,31 +134,6 @@ def assert_whole_from_format_5(cluster, folder):
         assert cluster.run("cat", job) == b"".join(reference.shuffle(LINES[:50], seed))
 
 
-def assert_filters_give_their_records(cluster, names):
-    for name in names:
-        for seed in "stored", "new":
-            job = cluster.shuffle(name, "--seed", seed)
-            assert (job == cluster.names[f"{name}_job"]) == (seed == "stored")
-            assert cluster.run("cat", job) == b"".join(reference.shuffle(PASSED, seed))
-            assert cluster.json("locate", job, 0)["where"] == FILTER
-
-
-def assert_whole_from_format_8(cluster):
-    assert_filters_give_their_records(cluster, FILTERED)
-    job = cluster.names["filtered-cache_job"]
-    status = cluster.json("status", job)
-    assert status["priority"] == -7
-    assert status["seconds_queued"] <= status["ended"] - status["submitted"]
-    teams = {team["name"]: team for team in cluster.json("team", "list")["teams"]}
-    assert (teams["vision"]["weight"], teams["kept"]["weight"]) == (3, 1)
-    assert {name: teams[name]["role"] for name in ROLES} == ROLES
-    for name, role in ROLES.items():
-        team = Team(cluster, name, cluster.names[f"{role}_token"])
-        assert team.request("GET", f"/v1/jobs/{job}").status == 200
-        answer = team.request("GET", f"/v1/jobs/{job}/manifest")
-        assert answer.status == (200 if role == "admin" else 403)
-
-
 def assert_whole(cluster, folder):
     lines_job, table_job = cluster.names["lines_job"], cluster.names["table_job"]
     trainer = Eshuf(ESHUF_URL=cluster.url, ESHUF_TOKEN=cluster.names["token"])
@@ -188,14 +159,11 @@ def assert_whole(cluster, folder):
     latest = ["documents"] * ("mixture_job" in cluster.names)
     names = sorted(dataset["name"] for dataset in datasets)
     fifth = [*FROM_SOURCES, "withheld", "kept"] * ("withheld_job" in cluster.names)
-    eighth = [*FILTERED] * ("monitor_token" in cluster.names)
-    assert names == sorted(["lines", "samples", *later, *latest, *fifth, *eighth])
+    assert names == sorted(["lines", "samples", *later, *latest, *fifth])
     if token := cluster.names.get("closed_token"):
         assert Team(cluster, "closed", token).request("GET", "/v1/jobs").status == 401
         review = cluster.json("team", "confirm", "closed", "--dry-run")
         assert (review["closed"], len(review["tokens"])) == (True, 1)
-    if eighth:
-        assert_whole_from_format_8(cluster)
     if fifth:
         assert_whole_from_format_5(cluster, folder)
     if latest:

@@ -13,7 +13,7 @@ import tarfile
 import tempfile
 from pathlib import Path
 
-from harness import Cluster, Eshuf, hold_port, wait_until, write_records
+from harness import Cluster, hold_port, wait_until, write_records
 
 FOLDER = Path(__file__).parent / "stored"
 
@@ -71,13 +71,6 @@ KEPT_RUNS = {
     "named": ["--seed=stored", "--repeat=0.5", "--keep-last=1", "--run=main"],
     "unnamed": ["--seed=stored", "--repeat=0.5", "--keep-last=1"],
 }
-
-# From format 8 on. The filtered datasets have their file in SOURCES.
-FILTER = "id >= 100 and text != ''"
-PASSED = [line for n, line in enumerate(KEYED) if n >= 100 and n % 50]
-FILTERED = {"filtered-cache": "--cache", "filtered-in-place": "--in-place"}
-ROLES = {"watch": "monitor", "ops": "admin"}
-ROW_SELECTION = ["--columns=n,text as content", "--where=n >= 5"]
 
 
 @contextlib.contextmanager
@@ -184,7 +177,6 @@ def fill_from_sources(cluster, folder):
     write_records(SOURCES / "headed.csv", [CSV_HEADER, *HEADED_ROWS])
     write_records(SOURCES / "samples.tar", [tar_of(CACHED_KEYS)])
     write_records(SOURCES / "text.txt", TEXT)
-    write_records(SOURCES / "keyed.jsonl", KEYED)
     for path in SOURCES.iterdir():
         os.utime(path, (1_700_000_000, 1_700_000_000))  # An archive keeps whole seconds exactly.
     shutil.copytree(SOURCES, folder / "sources")
@@ -203,24 +195,10 @@ def fill_from_sources(cluster, folder):
     return names
 
 
-def fill_with_filters_and_roles(cluster):
-    names = {}
-    for name, flag in FILTERED.items():
-        cluster.run("dataset", "add", name, SOURCES / "keyed.jsonl", flag, "--where", FILTER)
-        flags = "--seed=stored", "--priority=-7", "--for-export"
-        names[f"{name}_job"] = cluster.shuffle(name, *flags)
-        cluster.run("wait", names[f"{name}_job"], "--all-copies")
-    for team, role in ROLES.items():
-        names[f"{role}_token"] = cluster.json("team", "add", team, "--role", role)["token"]
-    cluster.run("team", "set", "vision", "--weight=3")
-    return names
-
-
 def fill_with_records(cluster, folder):
     names = fill_from_sources(cluster, folder)
     names |= fill_with_withheld(cluster, folder)
     names |= fill(cluster, folder / "inputs")
-    names |= fill_with_filters_and_roles(cluster)
     cluster.run("dataset", "add", "documents", write_records(folder / "inputs/d.txt", DOCUMENTS))
     names["mixture_job"] = cluster.shuffle("documents", *MIXTURE)
     cluster.run("wait", names["mixture_job"], "--all-copies")
@@ -250,10 +228,8 @@ def fill_with_parquet(cluster, folder):
     for part, name in enumerate(["first", "second"]):
         path = write(folder / f"inputs/part={part}/a.parquet", of_every_type(20, first=20 * part))
         cluster.run("dataset", "add", name, path.parent)
-    cluster.run("dataset", "add", "renamed", "inputs/part=0", *ROW_SELECTION, cwd=folder)
     order = ["--seed", SEED, "--shards=2"]
     names = {
-        "renamed_job": cluster.shuffle("renamed", *order),
         "job": cluster.shuffle("first", "second", *order),
         "holdout_job": cluster.shuffle("first", "second", *order, *ROW_HOLDOUT),
     }
@@ -343,46 +319,9 @@ def store(archive, fill_cluster):
                 tar.add(folder / name, name, filter=only_what_lasts)
 
 
-@contextlib.contextmanager
-def node_with_disks():
-    """Runs a node of two folders in SOURCES, since its settings have their paths."""
-    client, secret, address = Eshuf(), SOURCES / "secret", f"127.0.0.1:{FIRST_PORT}"
-    token = client.run("token", "--secret-file", secret).decode().strip()
-    client.environment |= {"ESHUF_URL": f"http://{address}", "ESHUF_TOKEN": token}
-    command = [client.binary, "node", f"--coordinators={address}", "--listen=127.0.0.1"]
-    command += [f"--dir={SOURCES}/first", f"--dir={SOURCES}/second:10GB", "--memory=64MB"]
-    with subprocess.Popen([*command, "--secret-file", secret], env=client.environment) as node:
-        try:
-            wait_until(lambda: b'"live":true' in workers_of(client), "the worker is live")
-            yield client
-        finally:
-            node.terminate()
-
-
-def workers_of(client):
-    return client.attempt("workers", "--json").stdout.replace(b" ", b"")
-
-
-def store_disks(archive):
-    """From format 8 on."""
-    shutil.rmtree(SOURCES)
-    for name in "first", "second":
-        (SOURCES / name).mkdir(parents=True)
-    (SOURCES / "secret").write_text(os.urandom(16).hex())
-    with node_with_disks() as client:
-        for part in range(12):
-            lines = b"".join(LINES[500 * part : 500 * (part + 1)])
-            client.run("dataset", "add", "lines", "-", f"--part={part}/12", input=lines)
-        client.run("submit", "lines", "--seed=stored", "--wait")
-    archive.parent.mkdir(exist_ok=True)
-    with tarfile.open(archive, "x:xz", preset=9) as tar:
-        tar.add(SOURCES, ".", filter=only_what_lasts)
-
-
 if __name__ == "__main__":
     [version] = sys.argv[1:]
     with guarded(), contextlib.chdir("/"):  # Datasets note the folder in which they were added.
         store(FOLDER / f"{version}.tar.xz", fill_with_records)
         store(FOLDER / f"parquet/{version}.tar.xz", fill_with_parquet)
         store(FOLDER / f"runs/{version}.tar.xz", fill_with_runs)
-        store_disks(FOLDER / f"disks/{version}.tar.xz")

@@ -14,7 +14,6 @@ import zlib
 
 import pytest
 from released import (
-    assert_filters_give_their_records,
     assert_same_etags,
     assert_sources_give_their_records,
     assert_whole,
@@ -28,11 +27,8 @@ from stored_cluster import (
     FOLDER,
     FROM_SOURCES,
     LINES,
-    SOURCES,
     TEXT,
-    guarded,
     labelled,
-    node_with_disks,
 )
 
 PAGE = 4096
@@ -57,8 +53,8 @@ def test_a_stored_cluster_opens_whole(stored, tmp_path):
     wait_until(lambda: not any(path.exists() for path in lists), "the lists are removed")
     assert {path: path.read_bytes() for path in lasting} == lasting
     identities = [path.read_bytes() for path in stored.folder.glob("worker-*/identity")]
-    assert [struct.unpack("<8xI4x", identity) for identity in identities] == [(8,)] * 3
-    assert len(list(stored.folder.glob("worker-*/version-8"))) == 3
+    assert [struct.unpack("<8xI4x", identity) for identity in identities] == [(7,)] * 3
+    assert len(list(stored.folder.glob("worker-*/version-7"))) == 3
     assert json.loads((stored.folder / "settings.json").read_text())["version"] == 3
 
 
@@ -106,24 +102,6 @@ def test_stored_caches_outlive_every_workers_blobs(stored):
     caches = [name for name, flags in FROM_SOURCES.items() if "--cache" in flags]
     for seed in "stored", "new":
         assert_sources_give_their_records(stored, caches, seed)
-    if "filtered-cache_job" in stored.names:
-        assert_filters_give_their_records(stored, ["filtered-cache"])
-
-
-@pytest.mark.parametrize("archive", sorted(FOLDER.glob("disks/*")), ids=lambda path: path.name)
-def test_a_stored_node_with_several_disks_opens_whole(archive):
-    with guarded():
-        SOURCES.mkdir()
-        subprocess.run(["tar", "--no-same-owner", "-xf", archive, "-C", SOURCES], check=True)
-        for disk in "first", "second":
-            assert any((SOURCES / disk).glob("worker-0/blobs/*/block-[0-9]*"))
-        with node_with_disks() as node:
-            [stored] = node.json("jobs")["jobs"]
-            assert node.run("cat", stored["job"]) == b"".join(reference.shuffle(LINES, "stored"))
-            new = node.json("submit", "lines", "--seed=new", "--wait")
-            assert node.run("cat", new["job"]) == b"".join(reference.shuffle(LINES, "new"))
-            [worker] = node.json("workers")["workers"]
-            assert [bool(disk["failure"]) for disk in worker["disks"]] == [False, False]
 
 
 def lose_metadata_while_workers_are_off(cluster, count):
@@ -227,7 +205,7 @@ def written(tmp_path, start_cluster):
 def test_a_worker_writes_the_documented_bytes(written):
     [worker] = written.json("workers")["workers"]
     identity = (written.folder / "worker-0/identity").read_bytes()
-    assert identity == identity_file(int(worker["id"], 16), version=8)
+    assert identity == identity_file(int(worker["id"], 16), version=7)
 
     [block] = blobs_in(written.folder, "block-0-*").values()
     assert contents_of(block) == b"".join(LINES) + struct.pack("<6000I", *map(len, LINES))
@@ -355,7 +333,7 @@ def test_a_worker_that_cannot_raise_its_folders_version_still_serves(written):
 
 def test_a_later_versions_worker_folder_is_refused_and_kept(written):
     written.down()
-    (written.folder / "worker-0/identity").write_bytes(identity_file(7, version=9))
+    (written.folder / "worker-0/identity").write_bytes(identity_file(7, version=8))
     for path, file in blobs_in(written.folder).items():
         path.write_bytes(file[:-1] + b"3")
     before = blobs_in(written.folder)
@@ -366,7 +344,7 @@ def test_a_later_versions_worker_folder_is_refused_and_kept(written):
 def test_a_later_versions_folder_is_refused_though_its_identity_is_damaged(written):
     written.down()
     (written.folder / "worker-0/identity").write_bytes(bytes(16))
-    (written.folder / "worker-0/version-9").touch()
+    (written.folder / "worker-0/version-8").touch()
     assert "needs a newer eshuf" in written.fail("cluster", "up", "--dir", written.folder)
     assert (written.folder / "worker-0/identity").read_bytes() == bytes(16)
 

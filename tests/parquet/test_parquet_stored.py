@@ -1,7 +1,5 @@
 """Rows of every version. An archive has a cluster, its `inputs`, and a folder `output` of them."""
 
-import json
-
 import pytest
 from tables import SEED, needs_arrow, pa, read, shards_in, shuffled
 
@@ -31,13 +29,6 @@ def test_stored_rows_open_whole(stored, tmp_path, monkeypatch):
         assert list(epoch) == expected.to_pylist()
     again = stored.shuffle("first", "second", "--seed", SEED)
     assert read([pa.BufferReader(stored.run("cat", again))]) == expected
-    if renamed := stored.names.get("renamed_job"):  # From format 8 on.
-        kept = read([inputs / "part=0/a.parquet"]).select(["n", "text"])[5:]
-        expected = shuffled(kept.rename_columns(["n", "content"]))
-        assert read([pa.BufferReader(stored.run("cat", renamed))]) == expected
-        recipe = json.dumps(json.loads(stored.run("recipe", renamed)))
-        assert "n >= 5" in recipe
-        assert '{"content": "text"}' in recipe
 
 
 @pytest.mark.parametrize("stored", [FOLDER / "parquet/0.2.0.tar.xz"], indirect=True)
