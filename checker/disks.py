@@ -39,12 +39,11 @@ def _read(nodes: Sequence[Path]) -> dict[str, Disk]:
             machine = folder.name if settings["local"] else settings["machine"]
             worker = (folder / "identity").read_bytes()[7::-1].hex()
             rack = settings.get("rack") or machine
-            roots = [Path(disk["path"]) for disk in settings.get("disks", [])] or [node]
             disks[worker] = {
                 "folder": str(folder),
                 "machine": machine,
                 "rack": rack,
-                "blobs": {k: v for x in roots for k, v in _blobs(x / lock.name).items()},
+                "blobs": _blobs(folder),
             }
     return disks
 

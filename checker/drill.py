@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 from checker.history import Recorder, now
-from checker.lab import Lab, Machine, open_lab
+from checker.lab import Lab, open_lab
 from checker.steps import STEPS, STORM_S
 from checker.storm import SHORT_S, draw_length, label
 
@@ -18,19 +18,7 @@ CORES_EACH = 4
 DISK_SIZE = "8G"
 SLOW_MBIT_S = (16, 48)  # The links of two machines in the step `split`.
 # Also after these steps, copies are counted.
-COUNTED = ("churn", "lose-disk", "lose-drained", "notice", "maintain", "restore")
-
-
-def _second_disk(first: Path) -> Path:
-    return first.with_name(f"{first.name}-second")
-
-
-def _mount_disk(machine: Machine, folder: Path) -> None:
-    image = folder.with_suffix(".image")
-    machine.shell(f"""mkfs.ext4 -q -m 0 -E lazy_journal_init {image} {DISK_SIZE} >/dev/null
-                      mkdir -p {folder}
-                      mount -o loop,discard,noinit_itable {image} {folder}
-                      rm {image}""")
+COUNTED = ("churn", "lose-drained", "notice", "maintain", "restore")
 
 
 class Drill:
@@ -38,9 +26,10 @@ class Drill:
         self.lab, self.folder, self.storm_s = lab, folder, storm_s
         self.flags = [*flags, f"--storm-seconds={storm_s}"]
         for machine in lab.machines:
-            _mount_disk(machine, machine.folder)
-        for machine in lab.workers:
-            _mount_disk(machine, _second_disk(machine.folder))
+            image = machine.folder.with_suffix(".image")
+            machine.shell(f"""mkfs.ext4 -q -m 0 -E lazy_journal_init {image} {DISK_SIZE} >/dev/null
+                              mount -o loop,discard,noinit_itable {image} {machine.folder}
+                              rm {image}""")
 
     def run(self, left_out: list[str]) -> None:
         *steps, stop = (step for step in STEPS if step not in left_out)
@@ -96,7 +85,6 @@ class Drill:
             return [
                 *(sys.executable, "-m", "checker.steps", step, f"--me={number}", *self.flags),
                 f"--machines={','.join(machine.address for machine in machines)},{CLIENT}",
-                f"--second-disk={_second_disk(disk)}",
                 *(f"--disk={disk}", f"--folder={self.folder}/notes-{number}"),
             ]
 

@@ -2,15 +2,13 @@
 
 import contextlib
 import errno
-import fcntl
 import json
 import os
 import random
 import shutil
 import signal
-import struct
 import subprocess
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -19,13 +17,12 @@ from checker.daemon import Daemon, has_ended, wait_until
 
 SECTOR_BYTES = 512
 PATIENCE_S = 60
-SHUT_DOWN, WITHOUT_FLUSHING = 0x8004587D, struct.pack("I", 2)  # An ioctl of ext4 and XFS.
 
 # Events in a server's log that show which paths a run has taken, and that its faults were felt.
 PATHS = (
     *("job_in_waves", "job_makes_way", "job_gives_way", "range_woven", "range_spilled"),
     *("rebuild_done", "source_reread", "worker_silent", "disk_full", "node_drained"),
-    *("worker_late", "task_split", "range_narrowed", "disk_dropped", "disk_back"),
+    *("worker_late", "task_split", "range_narrowed"),
 )
 
 
@@ -36,24 +33,17 @@ class Server:
     environment: Mapping[str, str]
     disk: Path
     node: Daemon
-    second_disk: Path | None = None
 
     @property
     def folder(self) -> Path:
         return self.disk / "node"
 
     @property
-    def folders(self) -> list[Path]:
-        return [disk / "node" for disk in (self.disk, self.second_disk) if disk]
-
-    @property
     def _filler(self) -> Path:
         return self.disk / "filler"
 
     def start(self) -> None:
-        for folder in self.folders if self.second_disk else []:
-            folder.mkdir(exist_ok=True)
-        command = [self.program, "node", *(f"--dir={x}" for x in self.folders), *self.flags]
+        command = [self.program, "node", f"--dir={self.folder}", *self.flags]
         self.node.start(command, self.environment)
 
     def start_and_wait(self) -> None:
@@ -91,32 +81,8 @@ class Server:
 
     def wipe(self) -> None:
         # A process that has just been killed may still finish a write.
-        for folder in self.folders:
-            while folder.exists():
-                shutil.rmtree(folder, ignore_errors=True)
-
-    @contextlib.contextmanager
-    def second_disk_dead(self) -> Iterator[None]:
-        """Calls on it fail. Then the node is killed, and the disk comes back empty."""
-        disk = str(self.second_disk)
-        device = subprocess.check_output(["findmnt", "-no", "SOURCE", disk], text=True).strip()
-        descriptor = os.open(disk, os.O_RDONLY)
-        fcntl.ioctl(descriptor, SHUT_DOWN, WITHOUT_FLUSHING)
-        os.close(descriptor)
-        yield
-        self.kill()
-        with Path(device).open("rb"):  # A loop device would go with its last user.
-            subprocess.check_call(["umount", disk])
-            subprocess.check_call(["mount", device, disk])
-        shutil.rmtree(self.folders[-1], ignore_errors=True)
-
-    @contextlib.contextmanager
-    def second_disk_hung(self) -> Iterator[None]:
-        subprocess.check_call(["fsfreeze", "--freeze", str(self.second_disk)])
-        try:
-            yield
-        finally:
-            subprocess.check_call(["fsfreeze", "--unfreeze", str(self.second_disk)])
+        while self.folder.exists():
+            shutil.rmtree(self.folder, ignore_errors=True)
 
     def fill(self, bytes_left: int) -> None:
         if self.disk.stat().st_dev == self.node.folder.stat().st_dev:
@@ -136,13 +102,8 @@ class Server:
 
     def spoil(self, share: float) -> None:
         """Garbles a sector in that share of the blobs and drafts."""
-        paths = [
-            Path(parent, name)
-            for folder in self.folders
-            for parent, _, names in os.walk(folder)
-            if {"blobs", "drafts"} & set(Path(parent).relative_to(folder).parts)
-            for name in names
-        ]
+        walk = (Path(parent, name) for parent, _, names in os.walk(self.folder) for name in names)
+        paths = [x for x in walk if {"blobs", "drafts"} & set(x.relative_to(self.folder).parts)]
         for path in random.sample(paths, round(share * len(paths))):
             with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
                 if (size := file.seek(0, os.SEEK_END)) < SECTOR_BYTES:

@@ -108,8 +108,7 @@ class Part:
             *(f"--rack=r{args.me % RACKS}", f"--drain-on-term={NOTICE_S}"),
         ]
         node = Daemon(self.folder, "node")
-        second_disk = args.second_disk if self._is_victim(0, 1, 4) else None
-        self.server = Server(args.eshuf, flags, {}, args.disk, node, second_disk)
+        self.server = Server(args.eshuf, flags, {}, args.disk, node)
         self.minio, self.relay = Daemon(self.folder, "minio"), Daemon(self.folder, "relay")
         loads = _flags_of_loads(args.teams, args.large_mb) * self.is_client
         self.loads = {Daemon(self.folder, f"load-{n}"): its for n, its in enumerate(loads)}
@@ -199,22 +198,6 @@ class Part:
                 time.sleep(FAULT_S / 4)
                 self._note("churn: an empty machine joined")
                 self.server.start_and_wait()
-
-    @_step
-    def lose_disk(self) -> None:
-        """In a large job, one of a machine's two disks dies, and one of another's hangs."""
-        self._meet()
-        if self.is_client:
-            self.targets.run("disk")
-        elif self.server.second_disk and self._is_victim(0):
-            self._note(self._aim("disk", "one of two disks dead"))
-            with self.server.second_disk_dead():
-                time.sleep(FAULT_S)
-            self._come_back()
-        elif self.server.second_disk and self._is_victim(1):
-            self._note(self._aim("disk", "one of two disks hung"))
-            with self.server.second_disk_hung():
-                time.sleep(1.5 * FAULT_S)
 
     @_step
     def fill(self) -> None:
@@ -423,8 +406,7 @@ class Part:
     def inspect(self) -> None:
         """Each server waits until its disk is empty, and notes what its log tells."""
         if not self.is_client:
-            for folder in self.server.folders:
-                self.admin.wait_for_empty_disks(folder)
+            self.admin.wait_for_empty_disks(self.server.folder)
             self.admin.recorder.add(Event("log", "", now(), now(), got=self.server.read_log()))
 
     @_step
@@ -588,9 +570,6 @@ def main() -> None:
     parser.add_argument("--me", type=int, required=True, help="this one's place, from 0")
     parser.add_argument("--secret-file", type=Path, required=True)
     parser.add_argument("--disk", type=Path, required=True, help="a file system to fill and wipe")
-    parser.add_argument(
-        "--second-disk", type=Path, help="the mount point of an ext4 or XFS to break"
-    )
     parser.add_argument("--folder", type=Path, required=True, help="for logs and histories")
     parser.add_argument("--workers-each", type=int, default=2)
     parser.add_argument("--memory", default="128MB")

@@ -27,8 +27,7 @@ Task<> Work(Scene& scene) {
   disk.before_change = [] {};
   WorkerOptions options{
       .secret = std::string(kSecret), .coordinators = {"here:1"}, .memory_bytes = kMemoryBytes};
-  DiskSet disks(disk);
-  co_await RunWorker(scene.host, disks, *scene.rpc, *scene.http, std::move(options));
+  co_await RunWorker(scene.host, disk, *scene.rpc, *scene.http, std::move(options));
 }
 
 class Client {

@@ -79,7 +79,7 @@ To understand the design, read the first entry of each group, in this order.
 | [storage](storage.md) | Everything stored is an immutable blob on the workers' own disks. |
 | [spare-copies](spare-copies.md) | An epoch can commit on one copy, since it can be rebuilt from its dataset. |
 | [good-copies](good-copies.md) | Five losses each lay between two ways of counting copies. One function now counts, and one gate deletes. |
-| [several-disks](several-disks.md) | A worker joins its disks below the store, and a dead one is an old disk with damage. |
+| [several-disks](several-disks.md) | Not in the product: a worker joins its disks below the store, and a dead one is an old disk with damage. |
 | [healing](healing.md) | A document's holders are only a hint, so the healer asks the workers. |
 | [source-as-last-copy](source-as-last-copy.md) | Lost blocks are read again by their record numbers, and another zstd changes more than one blob. |
 | [rebuilding](rebuilding.md) | The segments that readers wait for are rebuilt first. |

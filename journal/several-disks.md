@@ -1,5 +1,7 @@
 # Several disks under one worker
 
+**This feature is not in the product.** It was taken out before any release, by the commit "Take out several disks for one machine".
+
 ## The problem
 
 A worker took one disk. The manual's way round was a node for each disk, which splits the memory, and makes eight times the workers, so 64 times the flows of an exchange.

@@ -447,9 +447,7 @@ Task<> ShuffleOnceWritesAreDropped(Cluster& cluster, ApiClient& api) {
 }
 
 TEST(AilingWorkers, ADiskThatDropsWritesFailsItsTest) {
-  for (const uint32_t disks : {1, 3}) {
-    PlaySeeds({.disks_per_worker = disks}, ShuffleOnceWritesAreDropped);
-  }
+  PlaySeeds({}, ShuffleOnceWritesAreDropped);
 }
 
 Task<> ShuffleAsWritesAreDropped(Cluster& cluster, ApiClient& api) {

@@ -23,53 +23,8 @@ void Server::ShareHost(std::string_view host, uint32_t index) {
   rpc_address_ = fmt::format("{}:{}{}", host, index + 1, kRpcPort.substr(1));
 }
 
-void Server::AddDisk() {
-  FakeDisk& added = more_disks.emplace_back(*world_);
-  added.first = &disk;
-  added.device = more_disks.size() << 32;
-  added.hardware = disk.hardware;
-  if (disk.hardware != nullptr) added.drive.emplace(disk.hardware->speeds);
-}
-
-std::vector<FakeDisk*> Server::Disks() {
-  std::vector<FakeDisk*> disks{&disk};
-  for (FakeDisk& more : more_disks) disks.push_back(&more);
-  return disks;
-}
-
-std::vector<const FakeDisk*> Server::LiveDisks() const {
-  std::vector<const FakeDisk*> disks{&disk};
-  for (const FakeDisk& more : more_disks) disks.push_back(&more);
-  std::erase_if(disks, [](const FakeDisk* one) { return one->death != FakeDisk::Death::kNone; });
-  return disks;
-}
-
-const Inode* Server::Durable(std::string_view path) const {
-  for (const FakeDisk* one : LiveDisks()) {
-    if (const Inode* file = one->Durable(path)) return file;
-  }
-  return nullptr;
-}
-
-std::vector<std::string> Server::BlobPaths() const {
-  std::set<std::string> paths;
-  for (const FakeDisk* one : LiveDisks()) {
-    for (std::string& path : one->BlobPaths()) paths.insert(std::move(path));
-  }
-  return {paths.begin(), paths.end()};
-}
-
-std::set<std::string> Server::List(const std::string& path) {
-  std::set<std::string> names;
-  for (FakeDisk* one : Disks()) {
-    if (one->death != FakeDisk::Death::kNone) continue;
-    for (std::string& name : one->List(path)) names.insert(std::move(name));
-  }
-  return names;
-}
-
 WorkerId Server::Id() {
-  const Inode* const identity = Durable("identity");
+  const Inode* const identity = disk.Durable("identity");
   if (identity == nullptr || identity->bytes.size() < sizeof(uint64_t)) return id_;
   id_ = WorkerId(LoadAs<uint64_t>(identity->bytes.data()));
   ids.insert(id_);
@@ -83,7 +38,7 @@ void Server::Halt(bool power_lost) {
   // A crash runs no destructors, so those that run here must not reach the disk.
   disk_detached_ = true;
   process.Kill();
-  if (power_lost) std::ranges::for_each(Disks(), &FakeDisk::LosePower);
+  if (power_lost) disk.LosePower();
 }
 
 void Server::Resume(bool power_lost) {
@@ -155,7 +110,6 @@ void Cluster::Equip(size_t machine) {
     if (plan.host_cores != 0) worker.ShareHost(fmt::format("m{}", machine), index);
     if (machine < plan.disk_bytes.size()) worker.disk.sizes.insert(plan.disk_bytes[machine]);
     worker.disk.hardware = worker.process.network().hardware = hardware;
-    while (worker.Disks().size() < plan.disks_per_worker) worker.AddDisk();
     if (machines[machine].present) worker.Resume(false);
   }
 }
@@ -202,16 +156,9 @@ Task<> Cluster::Work(size_t machine, Server& server, Listener& rpc, Listener& ht
     server.Id();
     heartbeat.set_version(ESHUF_VERSION);
   };
-  std::vector<WorkerDisk> all;
-  for (FakeDisk* disk : server.Disks()) {
-    all.push_back({.folder = fmt::format("disk{}", all.size()),
-                   .disk = disk,
-                   .effort = std::bind_front(&FakeDisk::Effort, disk)});
-  }
-  DiskSet disks(std::move(all), options.memory_bytes / 2);
-  co_await AwaitOwnCluster(server.process, disks, http, options);
+  co_await AwaitOwnCluster(server.process, server.disk, http, options);
   server.disk.started = world.now();
-  co_await RunWorker(server.process, disks, rpc, http, std::move(options));
+  co_await RunWorker(server.process, server.disk, rpc, http, std::move(options));
 }
 
 std::vector<Server*> Cluster::Workers() {

@@ -45,23 +45,13 @@ class Server {
   // Of the worker whose folder is on its disk, or was when it was last halted. 0 before that.
   WorkerId Id();
 
-  void AddDisk();
-  std::vector<FakeDisk*> Disks();
-
-  // As FakeDisk has them, over all its disks that are not dead.
-  [[nodiscard]] const Inode* Durable(std::string_view path) const;
-  [[nodiscard]] std::vector<std::string> BlobPaths() const;
-  std::set<std::string> List(const std::string& path);
-
   FakeDisk disk;
-  std::deque<FakeDisk> more_disks;
   std::set<WorkerId> ids;  // All that it is known to have had.
   Process process;
   bool is_lent =
       false;  // Its folder is another cluster's, so the run does not fail if it is refused.
 
  private:
-  [[nodiscard]] std::vector<const FakeDisk*> LiveDisks() const;
   void BeforeChange();
   Task<> Serve();
 

@@ -5,7 +5,6 @@
 #include <ranges>
 #include <utility>
 
-#include "cluster/protocol/load_timing.h"
 #include "runtime/base/bytes.h"
 #include "runtime/io/no_wait.h"
 
@@ -88,7 +87,7 @@ class FakeDisk::OpenFile final : public File {
       throw Error(ErrorKind::kCorrupt, "a file is cut short");
     }
     const std::optional<uint64_t> bad = inode_->unreadable_byte;
-    if (disk_->first->read_failures > 0 || (bad >= offset && bad < offset + into.size())) {
+    if (disk_->read_failures > 0 || (bad >= offset && bad < offset + into.size())) {
       if (MustNotWait()) throw WouldWait();
       disk_->world_->Count("hit_read_failed");
       throw SystemError(EIO, "a file");
@@ -101,9 +100,8 @@ class FakeDisk::OpenFile final : public File {
     disk_->Call("Write", writes_, bytes.size());
     disk_->Changing();
     const uint64_t growth = std::max(offset + bytes.size(), Size()) - Size();
-    if (disk_->first->fillers > 0 || disk_->over_quota || growth > disk_->SpaceNow().free_bytes) {
-      disk_->world_->Count(disk_->first->fillers > 0 ? "hit_write_to_full_disk"
-                                                     : "hit_disk_filled_up");
+    if (disk_->fillers > 0 || disk_->over_quota || growth > disk_->SpaceNow().free_bytes) {
+      disk_->world_->Count(disk_->fillers > 0 ? "hit_write_to_full_disk" : "hit_disk_filled_up");
       throw Error(ErrorKind::kExhausted, "No space left on device");
     }
     if (offset > Size()) inode_->bytes.resize(offset);
@@ -132,27 +130,23 @@ void FakeDisk::Call(std::string_view name, Use use, uint64_t bytes) {
   const bool cached = hardware != nullptr ? hardware->speeds.cached : world_->dice().Percent(50);
   const Instant now = world_->now();
   if (MustNotWait()) {
-    if (use != Use::kRead || !cached || death != Death::kNone) throw WouldWait();
+    if (use != Use::kRead || !cached) throw WouldWait();
     if (hardware != nullptr) hardware->cores.Serve(now, bytes);
     return;
   }
   Offloaded* const work = world_->offloaded;
   if (work == nullptr) {
-    if (world_->running() != first->loop) return;
-    RequireLife();
-    if (now == first->started) return;
+    if (world_->running() != loop || now == started) return;
     world_->Fail("a server's event loop waits for its disk, in a call of {}", name);
     return;
   }
-  RequireLife();
   if (work->disk_hangs != &sync_hangs)
-    work->disk_hangs = sync_hangs > 0 && name.starts_with("Sync") ? &sync_hangs : &first->hangs;
+    work->disk_hangs = sync_hangs > 0 && name.starts_with("Sync") ? &sync_hangs : &hangs;
   work->disk_bytes += bytes;
-  work->disk_done = std::max(work->disk_done, now) + (1us * first->microseconds_per_call);
+  work->disk_done = std::max(work->disk_done, now) + (1us * microseconds_per_call);
   if (name.starts_with("Sync")) work->disk_done += sync_time;
   if (hardware == nullptr || (cached && use != Use::kWrite) || bytes == 0) return;
-  Hardware& own = drive ? *drive : *hardware;
-  Device& device = use == Use::kRead ? own.disk_reads : own.disk_writes;
+  Device& device = use == Use::kRead ? hardware->disk_reads : hardware->disk_writes;
   if (hardware->speeds.disk_is_fair) {
     work->calls_to_serve.emplace_back(&device, bytes);
     return;
@@ -160,27 +154,9 @@ void FakeDisk::Call(std::string_view name, Use use, uint64_t bytes) {
   work->disk_done = std::max(work->disk_done, device.Serve(now, bytes));
 }
 
-void FakeDisk::RequireLife() {
-  if (death != Death::kHangs) overdue_at_.reset();
-  if (death == Death::kNone) return;
-  if (death == Death::kHangs && world_->offloaded != nullptr) {
-    overdue_at_ = overdue_at_.value_or(world_->now() + kDiskCallMax);
-    world_->offloaded->disk_done = std::max(world_->offloaded->disk_done, *overdue_at_);
-  }
-  world_->Count("hit_call_to_dead_disk");
-  throw SystemError(EIO, "a dead disk");
-}
-
-DiskEffort FakeDisk::Effort() const {
-  if (hardware == nullptr) return {};
-  const Hardware& own = drive ? *drive : *hardware;
-  return {.bytes = own.disk_reads.bytes_served + own.disk_writes.bytes_served,
-          .busy_seconds = Seconds(own.disk_reads.busy + own.disk_writes.busy)};
-}
-
 void FakeDisk::Changing() const {
-  if (first->before_change) first->before_change();
-  if (first->write_bans == 0) return;
+  if (before_change) before_change();
+  if (write_bans == 0) return;
   world_->Count("hit_write_to_read_only_disk");
   throw SystemError(EROFS, "a file");
 }
@@ -248,7 +224,6 @@ void FakeDisk::Remove(const std::string& path) {
 }
 
 void FakeDisk::Discard(const std::string& path) {
-  if (death != Death::kNone) return;
   try {
     Unlink(path);
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it may fail unseen.
@@ -294,8 +269,7 @@ DiskSpace FakeDisk::Space() {
 DiskSpace FakeDisk::SpaceNow() {
   const uint64_t total = sizes.empty() ? kDiskBytes : *sizes.begin();
   const uint64_t used = sizes.empty() ? 0 : std::min(UsedBytes(), total);
-  return {
-      .total_bytes = total, .free_bytes = first->fillers > 0 ? 0 : total - used, .device = device};
+  return {.total_bytes = total, .free_bytes = fillers > 0 ? 0 : total - used, .device = device};
 }
 
 std::vector<Inode*> FakeDisk::Files() {

@@ -11,7 +11,6 @@
 #include <vector>
 
 #include "runtime/io/disk.h"
-#include "runtime/io/disk_watch.h"
 #include "sim/hardware.h"
 #include "sim/world.h"
 
@@ -90,17 +89,6 @@ class FakeDisk final : public Disk {
   Duration sync_time{};          // On top of that.
   Hardware* hardware = nullptr;  // Without it, bytes take no time.
 
-  // For a further disk of a worker. It shares the first one's crashes and its faults of reading,
-  // writing, filling and hanging, as those of one controller do. Its bytes go to its own drive.
-  const FakeDisk* first = this;
-  std::optional<Hardware> drive;
-
-  // Every call fails, as a watched disk's do. If it hangs, the first failure comes late.
-  enum class Death : uint8_t { kNone, kErrors, kHangs };
-  Death death = Death::kNone;
-
-  [[nodiscard]] DiskEffort Effort() const;
-
   // The run fails if a task of this queue makes a call itself, later than at `started`.
   const RunQueue* loop = nullptr;
   Instant started;
@@ -117,7 +105,6 @@ class FakeDisk final : public Disk {
   enum class Use : uint8_t { kOther, kRead, kWrite, kWriteScratch };
 
   void Call(std::string_view name, Use use = Use::kOther, uint64_t bytes = 0);
-  void RequireLife();
   DiskSpace SpaceNow();
   void Unlink(const std::string& path);
   void Changing() const;
@@ -125,7 +112,6 @@ class FakeDisk final : public Disk {
 
   World* world_;
   Inode root_;
-  std::optional<Instant> overdue_at_;  // Of the first call that hung.
   std::vector<std::weak_ptr<Inode>> scratch_;
 };
 

@@ -34,15 +34,12 @@ class Device {
   // Returns when bytes that arrive now will have been served.
   Instant Serve(Instant now, uint64_t bytes) {
     bytes_served += bytes;
-    const auto takes =
-        std::chrono::duration_cast<Duration>(Duration(1s) * bytes * slowness / bytes_per_second_);
-    busy += takes;
-    return free_ = std::max(free_, now) + takes;
+    return free_ = std::max(free_, now) + std::chrono::duration_cast<Duration>(
+                                              Duration(1s) * bytes * slowness / bytes_per_second_);
   }
 
   double slowness = 1;
   uint64_t bytes_served = 0;
-  Duration busy{};
 
  private:
   uint64_t bytes_per_second_;

@@ -29,19 +29,10 @@ std::string PathOf(const pb::Blob& blob) {
 // See the blob's trailer.
 uint64_t ContentBytes(const std::string& file) { return LoadAs<uint64_t>(&file[file.size() - 16]); }
 
-bool IsHolder(const Server& worker, const pb::Blob& blob) {
-  const Inode* const identity = worker.Durable("identity");
+bool IsHolder(const FakeDisk& disk, const pb::Blob& blob) {
+  const Inode* const identity = disk.Durable("identity");
   return identity != nullptr && identity->bytes.size() >= sizeof(uint64_t) &&
          std::ranges::count(blob.holders(), LoadAs<uint64_t>(identity->bytes.data())) > 0;
-}
-
-// Whether the worker keeps a sound copy of the blob on another of its disks.
-bool HasAnother(Server& worker, const FakeDisk& disk, const std::string& path) {
-  return std::ranges::count(path, '/') == 2 &&
-         std::ranges::any_of(worker.Disks(), [&](const FakeDisk* other) {
-           return other != &disk && other->death == FakeDisk::Death::kNone &&
-                  other->Durable(path) != nullptr;
-         });
 }
 
 }  // namespace
@@ -58,11 +49,7 @@ Ledger::Ledger(Cluster& cluster, Faults& faults)
   cluster.on_machine_retired = [this](Instant drain_began) { MachineRetired(drain_began); };
   for (Machine& machine : cluster.machines) {
     for (Server& worker : machine.workers) {
-      for (FakeDisk* disk : worker.Disks()) {
-        disk->before_remove = [&, disk](const std::string& path) {
-          if (!HasAnother(worker, *disk, path)) BeforeRemove(worker, path);
-        };
-      }
+      worker.disk.before_remove = [&](const std::string& path) { BeforeRemove(worker, path); };
     }
   }
 }
@@ -147,7 +134,7 @@ std::string Ledger::Exposure(const Job& job, int machines) const {
 int Ledger::MachinesWithADocumentOf(OwnerId owner) const {
   const std::string prefix = fmt::format("{}{}/d-", kBlobs, IdText(owner));
   const auto has_one = [&](const Server& worker) {
-    return std::ranges::any_of(worker.BlobPaths(),
+    return std::ranges::any_of(worker.disk.BlobPaths(),
                                [&](const std::string& path) { return path.starts_with(prefix); });
   };
   return static_cast<int>(std::ranges::count_if(cluster_->machines, [&](const Machine& machine) {
@@ -220,7 +207,7 @@ void Ledger::MachineRetired(Instant drain_began) {
 
 // Healing may settle for fewer copies while machines are silent, but a drain may not.
 std::string Ledger::BlockLeftShortBy(const Server& retired) const {
-  for (const std::string& path : retired.BlobPaths()) {
+  for (const std::string& path : retired.disk.BlobPaths()) {
     const OwnerId owner(StoredId(path.substr(0, path.rfind('/'))));
     if (datasets_.contains(owner) && IsNeeded(owner) && IsConfirmed(owner, path) &&
         MachinesWith(path, nullptr) < faults_->losses.CopiesOwedInFull()) {
@@ -276,7 +263,7 @@ void Ledger::BeforeRemove(const Server& worker, const std::string& path) {
 
 int Ledger::MachinesWith(const std::string& path, const Server* except) const {
   const auto has_it = [&](const Server& worker) {
-    return &worker != except && worker.Durable(path) != nullptr;
+    return &worker != except && worker.disk.Durable(path) != nullptr;
   };
   return static_cast<int>(std::ranges::count_if(cluster_->machines, [&](const Machine& machine) {
     return machine.present && std::ranges::any_of(machine.workers, has_it);
@@ -284,7 +271,7 @@ int Ledger::MachinesWith(const std::string& path, const Server* except) const {
 }
 
 void Ledger::BeforeBlobIsRemoved(const Server& worker, const std::string& path) {
-  if (worker.Durable(path) == nullptr) return world_->Count("path_damaged_blob_dropped");
+  if (worker.disk.Durable(path) == nullptr) return world_->Count("path_damaged_blob_dropped");
   const OwnerId owner(StoredId(path.substr(0, path.rfind('/'))));
   const bool is_epoch = jobs_.contains(JobId(owner));
   if (!IsNeeded(owner) || !IsConfirmed(owner, path)) {
@@ -306,9 +293,9 @@ std::vector<const Inode*> Ledger::CopiesOf(const pb::Blob& blob, bool drained_co
   for (const Machine& machine : cluster_->machines) {
     if (!machine.present || (machine.drained && !drained_count)) continue;
     const auto holder = std::ranges::find_if(machine.workers, [&](const Server& worker) {
-      return IsHolder(worker, blob) && worker.Durable(path) != nullptr;
+      return IsHolder(worker.disk, blob) && worker.disk.Durable(path) != nullptr;
     });
-    if (holder != machine.workers.end()) copies.push_back(holder->Durable(path));
+    if (holder != machine.workers.end()) copies.push_back(holder->disk.Durable(path));
   }
   return copies;
 }
@@ -386,7 +373,7 @@ std::string Ledger::SharedRack() const {
       if (!machine.present || machine.drained) continue;
       all.insert(machine.rack);
       for (const Server& worker : machine.workers) {
-        if (IsHolder(worker, blob) && worker.Durable(PathOf(blob)) != nullptr)
+        if (IsHolder(worker.disk, blob) && worker.disk.Durable(PathOf(blob)) != nullptr)
           with_it.insert(machine.rack);
       }
     }
@@ -405,10 +392,10 @@ std::set<std::string> Ledger::ListedByAnyDocument() const {
     for (const auto& item : ItemsOf(document)) paths.insert(PathOf(item.blob()));
   };
   for (const Server* worker : cluster_->Workers()) {
-    for (const std::string& path : worker->BlobPaths()) {
+    for (const std::string& path : worker->disk.BlobPaths()) {
       const size_t slash = path.rfind('/');
       if (!IsDocumentName(path.substr(slash + 1))) continue;
-      const std::string& file = worker->Durable(path)->bytes;
+      const std::string& file = worker->disk.Durable(path)->bytes;
       if (jobs_.contains(JobId(StoredId(path.substr(0, slash))))) add(pb::Epoch(), file);
       if (datasets_.contains(OwnerId(StoredId(path.substr(0, slash))))) add(pb::Dataset(), file);
     }
@@ -422,11 +409,11 @@ std::string Ledger::SurplusCopy() const {
   const std::set<std::string> in_a_document = ListedByAnyDocument();
   std::map<std::string, uint32_t> copies;
   for (Server* worker : cluster_->Workers()) {
-    for (const std::string& folder : worker->List("blobs")) {
+    for (const std::string& folder : worker->disk.List("blobs")) {
       const OwnerId owner(StoredId(folder));
       const std::optional<uint32_t> wanted = CopiesWanted(owner);
       if (!wanted) continue;
-      for (const std::string& name : worker->List(std::string(kBlobs) + folder)) {
+      for (const std::string& name : worker->disk.List(std::string(kBlobs) + folder)) {
         const std::string path = fmt::format("{}{}/{}", kBlobs, folder, name);
         if (IsDocumentName(name)) continue;
         if (IsConfirmed(owner, path) ? ++copies[path] <= *wanted : in_a_document.contains(path))
@@ -441,10 +428,9 @@ std::string Ledger::SurplusCopy() const {
 std::string Ledger::DeadSpace() const {
   for (Server* worker : cluster_->Workers()) {
     const std::string& name = worker->process.name();
-    if (!worker->List("drafts").empty()) return name + " keeps a draft";
-    if (std::ranges::any_of(worker->Disks(), &FakeDisk::ScratchFilesOpen))
-      return name + " keeps a run";
-    for (const std::string& owner : worker->List("blobs")) {
+    if (!worker->disk.List("drafts").empty()) return name + " keeps a draft";
+    if (worker->disk.ScratchFilesOpen() > 0) return name + " keeps a run";
+    for (const std::string& owner : worker->disk.List("blobs")) {
       if (finished_.contains(OwnerId(StoredId(owner))))
         return fmt::format("{} keeps {}", name, owner);
     }

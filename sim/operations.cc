@@ -99,7 +99,7 @@ Task<> Reboot(Host& clock, Machine& machine, Duration lasts) {
 
 Task<bool> HoldsData(const Machine& machine) {
   co_return std::ranges::any_of(machine.workers,
-                                [](const Server& one) { return !one.BlobPaths().empty(); });
+                                [](const Server& one) { return !one.disk.BlobPaths().empty(); });
 }
 
 }  // namespace
@@ -153,7 +153,7 @@ Task<> ReplaceDisks(Cluster& cluster, Machine& machine) {
   if (co_await AwaitDrained(cluster, cluster.client, machine, kDrainMax)) {
     for (Server& worker : machine.workers) {
       worker.Halt(false);
-      for (FakeDisk* disk : worker.Disks()) disk->Replace({});
+      worker.disk.Replace({});
       worker.Resume(false);
     }
   } else if (cluster.plan.disk_bytes.empty()) {

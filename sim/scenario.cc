@@ -182,17 +182,6 @@ void HoldOutByIds(Scenario& scenario) {
   for (DatasetPlan& dataset : scenario.datasets) dataset.json = any;
 }
 
-// The faults that wipe, roll back, damage or cramp a disk then strike only the first of each
-// worker.
-void GiveSeveralDisks(Dice& dice, Scenario& scenario, Duration pace) {
-  scenario.cluster.disks_per_worker = dice.Between(3, 4);
-  for (uint64_t left = dice.Between(1, 3); left > 0; --left) {
-    Fault fault = DrawFault(dice, KindNamed("one_of_several_disks_dead"), false, pace);
-    if (dice.Percent(50)) fault.lasts = dice.Magnitude(5s, 40s);
-    scenario.faults.push_back(fault);
-  }
-}
-
 }  // namespace
 
 Scenario DrawScenario(uint64_t seed) {
@@ -222,7 +211,6 @@ Scenario DrawScenario(uint64_t seed) {
   if (dice.Percent(8)) scenario.cluster.memory_bytes = {kRelayWorkerBytes};
   if (dice.Percent(30)) scenario.page_entries_max = dice.Between(1, 3);
   if (dice.Percent(50)) HoldOutByIds(scenario);
-  if (dice.Percent(10)) GiveSeveralDisks(dice, scenario, pace);
   return scenario;
 }
 
@@ -234,8 +222,6 @@ std::string Describe(const Scenario& scenario) {
       cluster.machines, cluster.workers_per_machine, FormatSize(cluster.worker_memory_bytes),
       cluster.coordinators, cluster.copies, Seconds(cluster.links.delay),
       FormatSize(cluster.links.bytes_per_second), Seconds(cluster.compute.offload));
-  if (cluster.disks_per_worker > 1)
-    text += fmt::format("{} disks each\n", cluster.disks_per_worker);
   if (scenario.racks > 0) text += fmt::format("in {} racks\n", scenario.racks);
   for (const DatasetPlan& dataset : scenario.datasets) {
     text += fmt::format(

@@ -17,7 +17,6 @@ constexpr Theme ThemeOf(uint64_t seed) { return static_cast<Theme>(seed / 1'000'
 struct ClusterPlan {
   uint32_t machines = 5;  // Of workers. One more is kept spare, to join.
   uint32_t workers_per_machine = 1;
-  uint32_t disks_per_worker = 1;
   uint32_t host_cores = 0;  // If set, a machine's workers share a host, and not all get tasks.
   uint32_t coordinators = 2;
   uint32_t copies = 2;

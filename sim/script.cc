@@ -45,7 +45,7 @@ Places PlacesOf(const Cluster& cluster, std::string_view text) {
   for (size_t index = 0; index < cluster.machines.size(); ++index) {
     if (!cluster.machines[index].present) continue;
     for (const Server& worker : cluster.machines[index].workers) {
-      for (const std::string& path : worker.BlobPaths()) {
+      for (const std::string& path : worker.disk.BlobPaths()) {
         if (path.find(text) != std::string::npos) places[path].insert(index);
       }
     }

@@ -233,24 +233,6 @@ Task<> OldDisk(Strike& strike) {
   co_await SwapDisks(strike, machine, std::move(images));
 }
 
-// One of a worker's several disks dies under it. It is then mended, or replaced by an empty one.
-Task<> KillOneDisk(Strike& strike) {
-  Machine& machine = AnyMachine(strike);
-  Server& worker = AnyOf(strike, machine.workers);
-  const auto is_dead = [](const FakeDisk* one) { return one->death != FakeDisk::Death::kNone; };
-  if (worker.more_disks.empty() || std::ranges::any_of(worker.Disks(), is_dead)) co_return;
-  if (!strike.losses.Spend(machine)) co_return;
-  Announce(strike, Servers{&worker});
-  FakeDisk& disk = *worker.Disks()[strike.dice.Below(worker.Disks().size())];
-  disk.death = strike.dice.Percent(70) ? FakeDisk::Death::kErrors : FakeDisk::Death::kHangs;
-  const bool data_is_lost = strike.dice.Percent(50);
-  if (data_is_lost) disk.Replace({});
-  co_await strike.clock.Sleep(strike.lasts);
-  // If it may have held a last copy, jobs wait for it until an operator replaces it.
-  if (!data_is_lost || strike.losses.reckless() || strike.dice.Percent(50))
-    disk.death = FakeDisk::Death::kNone;
-}
-
 Task<> FlipOnDisk(Strike& strike) {
   Machine& machine = AnyMachine(strike);
   if (!strike.losses.Spend(machine)) co_return;
@@ -283,19 +265,15 @@ Task<> PlantWrongBlobs(Strike& strike) {
   Announce(strike, victim);
   FakeDisk& disk = victim.front()->disk;
   const std::vector<std::string> own = disk.BlobPaths();
-  const auto has_it = [&](const std::string& path) {
-    return std::ranges::any_of(victim.front()->Disks(),
-                               [&](FakeDisk* one) { return one->Has(path); });
-  };
   for (const std::string& document : own) {
     const std::string folder = document.substr(0, document.rfind('/') + 1);
     if (!document.starts_with(folder + "d-")) continue;
     const uint64_t owner = StoredId(document.substr(0, document.rfind('/')));
     if (co_await strike.cluster.etcd.store.Get(keys::Of(keys::kActive, owner))) continue;
     const Inode other_bytes = *disk.Durable(AnyOf(strike, own));
-    const Server& holder = *AWorker(strike).front();
+    const FakeDisk& holder = AWorker(strike).front()->disk;
     for (const std::string& path : holder.BlobPaths()) {
-      if (!path.starts_with(folder) || has_it(path) || !strike.dice.Percent(50)) continue;
+      if (!path.starts_with(folder) || disk.Has(path) || !strike.dice.Percent(50)) continue;
       if (holder.Durable(path)->bytes == other_bytes.bytes) continue;  // As empty segments are.
       disk.PlantImpostor(path, other_bytes);
       strike.cluster.world.Count("hit_wrong_blob_planted");
@@ -520,7 +498,6 @@ constexpr auto kKinds = std::to_array<FaultKind>({
     {"coordinator_paused_for_good", 1, AilCoordinator<StayPaused>},
     {"coordinator_without_etcd_for_good", 1, AilCoordinator<StayWithoutEtcd>},
     {"coordinator_without_workers_for_good", 1, AilCoordinator<StayCutFromWorkers<100>>},
-    {"one_of_several_disks_dead", 0, KillOneDisk},  // Scenarios with several disks add it.
 });
 
 }  // namespace

@@ -34,7 +34,7 @@ Task<> ExpectCopies(JobReader& job, uint64_t bad, uint64_t unchecked) {
 }
 
 std::vector<std::string> SegmentsOn(const Server& worker) {
-  std::vector<std::string> paths = worker.BlobPaths();
+  std::vector<std::string> paths = worker.disk.BlobPaths();
   std::erase_if(paths, [](const auto& path) { return path.find(kSegments) == std::string::npos; });
   return paths;
 }

@@ -91,15 +91,3 @@ def test_a_workers_probe_can_pass(settings, path, scheme):
 def test_bad_values_are_refused(setting, named):
     result = helm("template my", "image=i", setting)
     assert (result.returncode, named in result.stderr) == (1, True), result.stderr
-
-
-def test_each_of_a_workers_disks_is_a_volume_and_a_dir():
-    for disks, folders in (1, ["/data/eshuf"]), (3, ["/data", "/data1", "/data2"]):
-        objects = render(f"workers.disks={disks}")
-        container = pod_of(objects, "workers")["containers"][0]
-        dirs = [flag for flag in container["args"] if flag.startswith("--dir=")]
-        assert dirs == [f"--dir={folder}" for folder in folders]
-        mounts = {mount["name"]: mount["mountPath"] for mount in container["volumeMounts"]}
-        claims = objects["StatefulSet", "my-workers"]["spec"]["volumeClaimTemplates"]
-        claimed = [mounts[claim["metadata"]["name"]] for claim in claims]
-        assert claimed == [folder.removesuffix("/eshuf") for folder in folders]

@@ -52,8 +52,6 @@ workers:
   # `auto` leaves the number to an autoscaler.
   replicas: 4
   memory: 8GB
-  # Volumes for each pod, of `storage` each. Kubernetes cannot change their number later.
-  disks: 1
   storage: 500Gi
   storageClassName: ""
   # How long a pod may be away for a restart before others replace its copies.

@@ -13,7 +13,6 @@
 #include "app/launch/children.h"
 #include "app/launch/local_cluster.h"
 #include "app/launch/node.h"
-#include "app/launch/node_folders.h"
 #include "app/launch/process_main.h"
 #include "app/launch/status.h"
 #include "cluster/coordinator/catalog/tokens.h"
@@ -41,12 +40,10 @@ std::string WithoutControls(const std::string& name) {
   return std::ranges::any_of(name, is_control) ? "it has a control character" : "";
 }
 
-std::string NotEmpty(const std::string& text) { return text.empty() ? "it is empty" : ""; }
-
 void AddDirFlag(CLI::App& command, std::string& dir) {
   command.add_option("--dir", dir, "The folder for data, settings and logs")
       ->required()
-      ->check(NotEmpty);
+      ->check([](const std::string& text) { return text.empty() ? "it is empty" : ""; });
 }
 
 std::shared_ptr<FolderFlags> AddFolderFlags(CLI::App& command) {
@@ -187,7 +184,7 @@ void AddCluster(CLI::App& app) {
 
 void AddNode(CLI::App& app) {
   struct Flags : NodeOptions {
-    std::vector<std::string> dirs;
+    std::string dir;
   };
   const auto flags = std::make_shared<Flags>();
   CLI::App& node = *app.add_subcommand("node", "Run this machine's part of a cluster");
@@ -196,13 +193,7 @@ void AddNode(CLI::App& app) {
       ->required()
       ->allow_extra_args(false)  // Otherwise [IPV6] would be taken for a list.
       ->delimiter(',');
-  node.add_option("--dir", flags->dirs, "A folder for data and settings; repeat it for each disk")
-      ->required()
-      ->allow_extra_args(false)
-      ->type_name("PATH[:SIZE]")
-      ->check(NotEmpty);
-  node.add_flag("--fewer-disks", flags->fewer_disks,
-                "Start without a --dir that it last ran with, whose data is then copied anew");
+  AddDirFlag(node, flags->dir);
   AddSecretFlag(node, flags->secret_file);
   node.add_option("--workers", flags->workers, "Worker processes (default 1, on all cores)")
       ->check(CLI::Range(0U, kWorkersMax));
@@ -238,8 +229,7 @@ void AddNode(CLI::App& app) {
       ->excludes(certificate);
   node.callback([flags] {
     if (flags->workers > 0) RequireDescriptorsForWorkers();
-    for (const std::string& dir : flags->dirs) flags->disks.push_back(ParseDiskFolder(dir));
-    RunNode(*flags, ReadSecretFile(flags->secret_file));
+    RunNode(LaunchFolder(flags->dir), *flags, ReadSecretFile(flags->secret_file));
   });
 }
 

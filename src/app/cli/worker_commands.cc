@@ -34,21 +34,10 @@ Task<Json> ListWorkers(ApiClient& api, const Arguments& /*arguments*/) {
   return api.Get("/v1/workers");
 }
 
-std::vector<Json> FailedDisksOf(const Json& worker) {
-  std::vector<Json> failed;
-  for (const Json& disk : worker.value("disks", Json::array())) {
-    if (!disk["failure"].is_null()) failed.push_back(disk);
-  }
-  return failed;
-}
-
 std::string StateOf(const Json& worker) {
   std::string state = worker["draining"] ? "draining" : "live";
   if (!worker["live"])
     state = fmt::format("silent for {:.0f} s", worker.value("silent_seconds", 0.0));
-  if (const size_t failed = FailedDisksOf(worker).size(); failed > 0) {
-    state += fmt::format(", {} of {} disks failed", failed, worker["disks"].size());
-  }
   return worker["maintained_until"].is_null() ? state : state + ", in maintenance";
 }
 
@@ -65,12 +54,6 @@ void ShowWorkers(const Json& listing) {
                     fmt::format("{:.1f}", worker.value("lateness", 0.0))});
   }
   PrintTable(rows);
-  for (const Json& worker : listing["workers"]) {
-    for (const Json& disk : FailedDisksOf(worker)) {
-      fmt::print("Failed disk: {} of {}: {}\n", TextAt(disk, "folder"), TextAt(worker, "name"),
-                 TextAt(disk, "failure"));
-    }
-  }
   if (!listing["slowest"].is_null()) {
     fmt::print("Slowest: {}, for which jobs have lately waited most\n", TextAt(listing, "slowest"));
   }

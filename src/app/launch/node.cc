@@ -11,7 +11,6 @@
 #include "app/launch/etcd_stall.h"
 #include "app/launch/etcd_version.h"
 #include "app/launch/http_port.h"
-#include "app/launch/node_folders.h"
 #include "app/launch/own_name.h"
 #include "app/launch/process_lock.h"
 #include "app/launch/process_main.h"
@@ -183,10 +182,7 @@ LeavingNode AsLeaving(Host& host, const LaunchFolder& folder, const Settings& se
   for (const ProcessId process : settings.Processes()) {
     if (process.role != Role::kWorker) continue;
     node.workers.push_back(settings.name_prefix + process.Name());
-    if (settings.disks.empty()) folders.push_back(folder.DataOf(process));
-    for (const DiskFolder& disk : settings.disks) {
-      folders.push_back(std::filesystem::path(disk.path) / process.Name());
-    }
+    folders.push_back(folder.DataOf(process));
   }
   node.holds_data = [&host, folders] { return AnyHasBlobs(host, folders); };
   return node;
@@ -242,12 +238,15 @@ class Node {
 
 }  // namespace
 
-void RunNode(const NodeOptions& options, const std::string& secret) {
+void RunNode(const LaunchFolder& folder, const NodeOptions& options, const std::string& secret) {
   Settings settings = PlanNode(options);
-  const NodeFolders folders = TakeFolders(options, settings);
-  const LaunchFolder& folder = folders.home;
+  folder.Create();
+  const std::optional<ProcessLock> lock = ProcessLock::TryTake(folder.LockOf(kLauncherLock));
+  if (!lock)
+    throw Error(ErrorKind::kConflict,
+                "{} is in use by another node; each needs a folder of its own",
+                folder.path().string());
   const auto host = RealHost::Make({.log_name = settings.name_prefix + "node"});
-  for (const std::string& failure : folders.failures) host->Log("disk_fails", "{}", failure);
   Node node(*host, folder, options, secret);
   // The children of a node that was killed a moment ago may still hold their ports.
   if (const auto stored = folder.FindSettings(); stored && !stored->local) {

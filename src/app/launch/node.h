@@ -15,8 +15,6 @@ inline constexpr uint16_t kBasePortDefault = 7400;
 // Empty text stands for the default.
 struct NodeOptions {
   std::vector<std::string> coordinators;  // "HOST" or "HOST:PORT".
-  std::vector<DiskFolder> disks;
-  bool fewer_disks = false;  // Lets a node start without folders that it last ran with.
   std::string secret_file;
   uint32_t workers = 1;
   std::optional<uint64_t> memory_bytes;
@@ -47,7 +45,7 @@ NameLeads WhereNameLeads(const NodeOptions& options, const Settings& settings);
 
 // Runs the node's processes, restarting any that ends, until SIGINT, or SIGTERM and the drain that
 // follows it. A node that is no named host becomes one as soon as one of the names leads to it.
-void RunNode(const NodeOptions& options, const std::string& secret);
+void RunNode(const LaunchFolder& folder, const NodeOptions& options, const std::string& secret);
 
 // The RPC address of a node's worker, as its name has it. Empty for any other name.
 std::string AddressOfWorker(const std::string& name);

@@ -157,10 +157,6 @@ Settings PlanNode(const NodeOptions& options) {
   settings.machine = options.machine.empty() ? settings.advertised_host : options.machine;
   settings.machine_is_given = !options.machine.empty();
   settings.rack = options.rack;
-  if (options.disks.size() > 1 || std::ranges::any_of(options.disks, &DiskFolder::size_bytes)) {
-    settings.disks = options.disks;
-    std::ranges::sort(settings.disks);
-  }
 
   const uint16_t port = settings.named_host >= 0 ? hosts[settings.named_host].port
                                                  : options.port.value_or(kBasePortDefault);

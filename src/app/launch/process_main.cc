@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -18,7 +19,6 @@
 #include "app/launch/machine.h"
 #include "app/launch/node.h"
 #include "app/launch/process_lock.h"
-#include "app/launch/worker_disks.h"
 #include "cluster/coordinator/coordinator.h"
 #include "cluster/coordinator/meta/etcd_damage.h"
 #include "cluster/coordinator/meta/etcd_meta_store.h"
@@ -86,6 +86,21 @@ void ReportUsage(pb::Heartbeat& heartbeat) {
   heartbeat.set_cpu_seconds(usage.cpu_seconds);
 }
 
+// A member dies on a full disk, and then nothing can be removed. Its log grows by files of 64 MB.
+uint64_t RoomForEtcd(const Process& worker, const LaunchFolder& folder) {
+  constexpr uint64_t kMemberBytesMax = 512 * kMiB;
+  const DiskSpace space = OpenRealDisk(worker.data)->Space();
+  uint64_t members = 0;
+  for (const ProcessId process : worker.settings.Processes()) {
+    if (process.role != Role::kEtcd) continue;
+    struct stat status{};
+    const bool found = stat(folder.DataOf(process).c_str(), &status) == 0 ||
+                       stat(folder.path().c_str(), &status) == 0;
+    if (found && status.st_dev == space.device) ++members;
+  }
+  return members * std::min(space.total_bytes / 10, kMemberBytesMax);
+}
+
 // Stopping waits for the disk calls that are under way. If one hangs, the alarm ends the process,
 // which is as safe as any crash.
 Task<> UntilToldToStop(RealHost& host) {
@@ -94,9 +109,9 @@ Task<> UntilToldToStop(RealHost& host) {
   alarm(kStopSecondsMax);
 }
 
-Task<> Work(Host& host, DiskSet& disks, Listener& rpc, Listener& http, WorkerOptions options) {
-  co_await AwaitOwnCluster(host, disks, http, options);
-  co_await RunWorker(host, disks, rpc, http, std::move(options));
+Task<> Work(Host& host, Disk& disk, Listener& rpc, Listener& http, WorkerOptions options) {
+  co_await AwaitOwnCluster(host, disk, http, options);
+  co_await RunWorker(host, disk, rpc, http, std::move(options));
 }
 
 void RunWorkerProcess(Process& process, const LaunchFolder& folder) {
@@ -160,11 +175,9 @@ void RunWorkerProcess(Process& process, const LaunchFolder& folder) {
   for (const std::string& base : settings.coordinators) {
     options.coordinators.push_back(AddressAt(base, kRpcPort));
   }
-  const OpenDisks open =
-      OpenWorkerDisks(folder, settings, {Role::kWorker, process.index}, cores + kSpareThreads);
-  DiskSet disks(open.disks, settings.memory_bytes / 2);
+  const auto disk = OpenRealDisk(process.data, RoomForEtcd(process, folder));
   Task<> serving =
-      Race(*host, Work(*host, disks, *rpc, http.listener(), options), http.FollowRenewals(*host));
+      Race(*host, Work(*host, *disk, *rpc, http.listener(), options), http.FollowRenewals(*host));
   host->Run(Race(*host, std::move(serving), UntilToldToStop(*host)));
 }
 

@@ -21,7 +21,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, coordinators, etcd, local, named_ho
                                    first_worker_port, machine, name_prefix, workers, memory_bytes,
                                    copies, listen_host, advertised_host, tls_certificate_file,
                                    tls_key_file)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DiskFolder, path, size_bytes)
 
 namespace {
 
@@ -31,7 +30,6 @@ constexpr std::string_view kSettingsFile = "settings.json";
 constexpr const char* kFirstNamePrefix = "first_name_prefix";
 constexpr const char* kMachineIsGiven = "machine_is_given";
 constexpr const char* kRack = "rack";
-constexpr const char* kDisks = "disks";
 constexpr const char* kForgetAfter = "forget_after_seconds";
 constexpr std::string_view kSecretFile = "secret";
 constexpr std::string_view kLocksFolder = "locks";
@@ -93,11 +91,9 @@ void LaunchFolder::Create() const {
   fs::permissions(path_ / kLogsFolder, fs::perms::owner_all);
 }
 
-bool LaunchFolder::HasSettings() const { return fs::exists(path_ / kSettingsFile); }
-
 std::optional<Settings> LaunchFolder::FindSettings() const {
   const fs::path file = path_ / kSettingsFile;
-  if (!HasSettings()) return std::nullopt;
+  if (!fs::exists(file)) return std::nullopt;
   try {
     const auto stored = nlohmann::json::parse(ReadSmallFile(file));
     if (stored.at("version").get<int>() > kSettingsVersion) {
@@ -108,7 +104,6 @@ std::optional<Settings> LaunchFolder::FindSettings() const {
     settings.machine_is_given = stored.value(
         kMachineIsGiven, !settings.local && settings.machine != settings.advertised_host);
     settings.rack = stored.value(kRack, "");
-    settings.disks = stored.value(kDisks, settings.disks);
     settings.forget_after_seconds = stored.value(kForgetAfter, uint64_t{0});
     return settings;
   } catch (const nlohmann::json::exception& error) {
@@ -148,7 +143,6 @@ void LaunchFolder::WriteSettings(const Settings& settings) const {
   stored["version"] = kSettingsVersion;
   if (settings.machine_is_given) stored[kMachineIsGiven] = true;
   if (!settings.rack.empty()) stored[kRack] = settings.rack;
-  if (!settings.disks.empty()) stored[kDisks] = settings.disks;
   if (settings.forget_after_seconds != 0) stored[kForgetAfter] = settings.forget_after_seconds;
   const std::string first = FirstNamePrefix().value_or(settings.name_prefix);
   if (first != settings.name_prefix) stored[kFirstNamePrefix] = first;

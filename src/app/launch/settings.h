@@ -40,14 +40,6 @@ enum PortOffset : uint8_t { kApiPort, kRpcPort, kEtcdClientPort, kEtcdPeerPort, 
 // "HOST:PORT" of one of the ports of `base`, itself "HOST:PORT".
 std::string AddressAt(const std::string& base, PortOffset offset);
 
-// One --dir of a node.
-struct DiskFolder {
-  std::string path;         // Absolute.
-  uint64_t size_bytes = 0;  // For all its workers together, or 0 for no limit.
-
-  auto operator<=>(const DiskFolder&) const = default;
-};
-
 struct Settings {
   std::vector<std::string> coordinators;  // The whole cluster's, by base address. So is the next.
   std::vector<std::string> etcd;
@@ -60,7 +52,6 @@ struct Settings {
   bool machine_is_given = false;   // By --machine.
   std::string rack;                // For a node, if it was given one.
   std::string name_prefix;         // Makes a node's process names unique in the cluster.
-  std::vector<DiskFolder> disks;   // For a node, sorted. Empty for one folder without a size.
 
   uint32_t workers = 0;
   uint64_t memory_bytes = 0;
@@ -85,7 +76,6 @@ class LaunchFolder {
 
   void Create() const;  // It may exist.
 
-  [[nodiscard]] bool HasSettings() const;
   [[nodiscard]] std::optional<Settings> FindSettings() const;
   [[nodiscard]] Settings ReadSettings() const;  // Throws kNotFound.
   void WriteSettings(const Settings& settings) const;

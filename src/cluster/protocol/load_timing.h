@@ -64,10 +64,6 @@ inline constexpr Duration kRootsUnconfirmedMax = kUploadIdleMax;
 // of a stall.
 inline constexpr Duration kDiskProofMax = 3 * kDiskTestMax;
 
-// A call on one of a worker's several disks fails after this. The disk is dropped 2 s later, before
-// the healer would replace the copies of the whole worker.
-inline constexpr std::chrono::seconds kDiskCallMax = 2 * kDiskTestMax;
-
 // How long a coordinator waits for a worker to check some files.
 constexpr Duration CheckTimeout(bool is_awaited) {
   return is_awaited ? 3 * kLookupTimeout : 6 * kDiskTestMax;

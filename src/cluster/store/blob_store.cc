@@ -39,14 +39,6 @@ struct Trailer {
 
 std::string FolderOf(OwnerId owner) { return fmt::format("{}/{:016x}", kBlobsFolder, owner); }
 
-std::vector<OwnerId> OwnersOn(Disk& disk) {
-  std::vector<OwnerId> owners;
-  for (const std::string& name : disk.List(kBlobsFolder)) {
-    if (const auto owner = ParseWholeNumber(name, 16)) owners.emplace_back(*owner);
-  }
-  return owners;
-}
-
 bool IsBlobName(const std::string& name) {
   const auto plain = [](unsigned char c) { return std::isalnum(c) != 0 || c == '-'; };
   return !name.empty() && name.size() <= kNameBytesMax && std::ranges::all_of(name, plain);
@@ -82,20 +74,6 @@ std::optional<Trailer> ReadTrailer(File& file) {
   uint32_t last_crc = 0;
   file.Read(file_size - sizeof trailer - 4, WritableBytesOf(std::span(&last_crc, 1)));
   return last_crc == trailer.crc ? std::optional(trailer) : std::nullopt;
-}
-
-bool HaveSameBytes(File& first, File& second) {
-  const uint64_t size = first.Size();
-  if (second.Size() != size) return false;
-  std::array<char, 32 * kKiB> of_first;
-  std::array<char, 32 * kKiB> of_second;
-  for (uint64_t done = 0; done < size; done += of_first.size()) {
-    const size_t count = std::min<uint64_t>(of_first.size(), size - done);
-    first.Read(done, std::span(of_first).first(count));
-    second.Read(done, std::span(of_second).first(count));
-    if (!std::equal(of_first.begin(), of_first.begin() + count, of_second.begin())) return false;
-  }
-  return true;
 }
 
 // Blobs would otherwise push runs out of the page cache, and a page that is reused costs less than
@@ -140,15 +118,7 @@ struct ScatteredRanges {
 
 }  // namespace
 
-std::string BlobFolderOf(OwnerId owner) { return FolderOf(owner); }
-
 uint64_t HashOfBlobName(std::string_view name) { return XXH3_64bits(name.data(), name.size()); }
-
-void SyncBlobNames(Disk& disk) {
-  for (const OwnerId owner : OwnersOn(disk)) disk.SyncFolder(FolderOf(owner));
-  disk.SyncFolder(kBlobsFolder);
-  disk.SyncFolder("");
-}
 
 BlobWriter::BlobWriter(BlobStore& store, OwnerId owner, std::string name)
     : store_(&store), path_(PathOf(owner, name)), draft_path_(store.BeginDraft()) {
@@ -200,7 +170,6 @@ void BlobWriter::Commit() {
   file_->Write(weave_end_.value_or(blob_.size()), tail);
   file_->Sync();
   Disk& disk = *store_->disk_;
-  const uint64_t losses = store_->losses_;
   store_->RequireSoundFolder(OwnerId(blob_.owner()));
   disk.MakeFolder(FolderOf(OwnerId(blob_.owner())));
   store_->permits_.Revoke(OwnerId(blob_.owner()));
@@ -214,7 +183,6 @@ void BlobWriter::Commit() {
   store_->ForgetFailures(path_);
   store_->SyncNames(OwnerId(blob_.owner()));
   --store_->NamesUnsynced(OwnerId(blob_.owner()));
-  store_->RequireNoLossSince(losses);
 }
 
 void BlobWriter::Evict() { EvictIfLarge(*file_, blob_.size()); }
@@ -393,7 +361,9 @@ BlobStore::BlobStore(Disk& disk) : disk_(&disk) {
   // A process that died between a rename and its sync left names that look durable and are not.
   const auto sync = [&] {
     disk.MakeFolder(kBlobsFolder);
-    SyncBlobNames(disk);
+    for (const OwnerId owner : Owners()) disk.SyncFolder(FolderOf(owner));
+    disk.SyncFolder(kBlobsFolder);
+    disk.SyncFolder("");
   };
   synced_at_start_ = Succeeds(sync);
 }
@@ -434,7 +404,13 @@ void BlobStore::SyncNames(OwnerId owner) {
   if (!synced_at_start_) disk_->SyncFolder("");
 }
 
-std::vector<OwnerId> BlobStore::Owners() { return OwnersOn(*disk_); }
+std::vector<OwnerId> BlobStore::Owners() {
+  std::vector<OwnerId> owners;
+  for (const std::string& name : disk_->List(kBlobsFolder)) {
+    if (const auto owner = ParseWholeNumber(name, 16)) owners.emplace_back(*owner);
+  }
+  return owners;
+}
 
 Disk::NameSource BlobStore::WalkNames(OwnerId owner) {
   return [this, folder = FolderOf(owner), next = Disk::NameSource()]() mutable {
@@ -489,18 +465,6 @@ void BlobStore::Remove(OwnerId owner, const std::string& name) {
   ForgetFailures(PathOf(owner, name));
 }
 
-bool BlobStore::RemoveDuplicate(OwnerId owner, const std::string& name, Disk& kept, Disk& other) {
-  const std::string path = PathOf(owner, name);
-  const uint32_t commits = CommitsTo(path);
-  const uint64_t losses = losses_;
-  if (!HaveSameBytes(*kept.Open(path), *other.Open(path))) return false;
-  SyncNames(owner);
-  const std::scoped_lock lock(replacing_);
-  if (CommitsTo(path) != commits || losses_ != losses) return false;
-  other.Remove(path);
-  return true;
-}
-
 pb::Blob BlobStore::Describe(OwnerId owner, const std::string& name) {
   const BlobReader reader(*this, PathOf(owner, name));
   if (IsSetAside(reader.path_)) Scrub(owner, name);
@@ -526,23 +490,11 @@ uint64_t BlobStore::Scrub(OwnerId owner, const std::string& name) {
 }
 
 void BlobStore::Confirm(const pb::Blob& blob) {
-  const uint64_t losses = losses_;
   permits_.Revoke(OwnerId(blob.owner()));
   RequireSoundFolder(OwnerId(blob.owner()));
   const BlobReader same_bytes(*this, blob);
   Scrub(OwnerId(blob.owner()), blob.name());
   SyncNames(OwnerId(blob.owner()));
-  RequireNoLossSince(losses);
-}
-
-void BlobStore::NoteLoss() {
-  ++losses_;
-  ++blobs_damaged_;
-}
-
-void BlobStore::RequireNoLossSince(uint64_t losses) const {
-  if (losses_ != losses)
-    throw Error(ErrorKind::kUnavailable, "one of the worker's disks has failed");
 }
 
 std::atomic<uint32_t>& BlobStore::NamesUnsynced(OwnerId owner) {

@@ -30,13 +30,8 @@ inline constexpr uint64_t kPageBytes = 4 * kKiB;
 
 inline constexpr const char* kBlobsFolder = "blobs";  // Within a worker's folder.
 
-std::string BlobFolderOf(OwnerId owner);
-
 // What a readable blob adds to BlobStore::NameSum.
 uint64_t HashOfBlobName(std::string_view name);
-
-// Makes the names of all blobs on the disk survive a power loss.
-void SyncBlobNames(Disk& disk);
 
 class BlobStore;
 
@@ -164,10 +159,6 @@ class BlobStore {
   void RemoveOwner(OwnerId owner);
   void Remove(OwnerId owner, const std::string& name);  // The blob may be missing.
 
-  // For two of the disks that the store's disk joins. Removes the blob's file from `other` if
-  // `kept` has the very same bytes, and says whether it did.
-  bool RemoveDuplicate(OwnerId owner, const std::string& name, Disk& kept, Disk& other);
-
   // Reads a whole blob to find damage, and returns its size. Throws as BlobReader does.
   uint64_t Scrub(OwnerId owner, const std::string& name);
 
@@ -190,10 +181,6 @@ class BlobStore {
 
   // Committing or confirming a blob revokes the permit for its owner.
   DeletionPermits& permits() { return permits_; }
-
-  // Any blob may be gone, as with one of several disks. That counts as damage, and fails the
-  // commits and confirmations that are under way. It does not block.
-  void NoteLoss();
 
   [[nodiscard]] uint64_t blobs_damaged() const { return blobs_damaged_; }
 
@@ -218,7 +205,6 @@ class BlobStore {
 
   [[noreturn]] void SetAside(const std::string& path, uint32_t commits, const Error& cause);
   bool IsSetAside(const std::string& path);
-  void RequireNoLossSince(uint64_t losses) const;
   void RequireSoundFolder(OwnerId owner);
   void ForgetFailures(const std::string& path);  // With all below it.
 
@@ -234,7 +220,6 @@ class BlobStore {
   std::set<std::string> drafts_;  // Of the writers that there are.
   uint64_t drafts_made_ = 0;
   std::atomic<uint64_t> blobs_damaged_ = 0;
-  std::atomic<uint64_t> losses_ = 0;
 };
 
 }  // namespace eshuf

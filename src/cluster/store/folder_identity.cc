@@ -28,21 +28,6 @@ std::optional<pb::FolderClaim> ClaimIn(const std::string& name) {
   return claim.cluster() == 0 ? std::nullopt : std::optional(claim);
 }
 
-std::string NameOf(const pb::FolderClaim& claim) {
-  if (claim.cluster() == 0) return "";
-  return fmt::format("{}{:016x}-{:08x}-{:08x}", kPrefix, claim.cluster(), claim.marks().secret(),
-                     claim.marks().hosts());
-}
-
-// The new name is safe before the old one goes. Of two, the later id counts.
-void Store(Disk& disk, const std::string& name) {
-  disk.Create(name)->Sync();
-  disk.SyncFolder("");
-  for (const std::string& other : disk.List("")) {
-    if (other != name && ClaimIn(other)) disk.Remove(other);
-  }
-}
-
 }  // namespace
 
 pb::ClusterMarks MarksOf(std::string_view secret, std::vector<std::string> coordinators) {
@@ -60,31 +45,21 @@ Error ForeignFolder(const pb::FolderClaim& claim, std::string_view instead) {
           claim.process(), claim.cluster(), instead};
 }
 
-pb::FolderClaim ClaimOf(Disk& disk) {
-  pb::FolderClaim latest;
+FolderIdentity::FolderIdentity(Host& host, Disk& disk, std::string process, pb::ClusterMarks marks)
+    : host_(&host), disk_(&disk), marks_(std::move(marks)) {
   for (const std::string& name : disk.List("")) {
     auto claim = ClaimIn(name);
-    if (claim && claim->cluster() >= latest.cluster()) latest = *std::move(claim);
+    if (claim && claim->cluster() >= claim_.cluster()) claim_ = *std::move(claim);
   }
-  return latest;
-}
-
-void StoreClaim(Disk& disk, const pb::FolderClaim& claim) {
-  if (claim.cluster() > ClaimOf(disk).cluster()) Store(disk, NameOf(claim));
-}
-
-FolderIdentity::FolderIdentity(Host& host, DiskSet& disks, std::string process,
-                               pb::ClusterMarks marks)
-    : host_(&host), disks_(&disks), marks_(std::move(marks)) {
-  disks.TryEach([&](Disk& disk) {
-    pb::FolderClaim claim = ClaimOf(disk);
-    if (claim.cluster() > claim_.cluster()) claim_ = std::move(claim);
-  });
   stored_name_ = FileName();
   claim_.set_process(std::move(process));
 }
 
-std::string FolderIdentity::FileName() const { return NameOf(claim_); }
+std::string FolderIdentity::FileName() const {
+  if (claim_.cluster() == 0) return "";
+  return fmt::format("{}{:016x}-{:08x}-{:08x}", kPrefix, claim_.cluster(), claim_.marks().secret(),
+                     claim_.marks().hosts());
+}
 
 void FolderIdentity::Learn(uint64_t cluster) {
   if (cluster == 0) return;
@@ -106,10 +81,18 @@ Task<> FolderIdentity::KeepStored() {
   while (true) {
     while (FileName() == stored_name_) co_await learned_.Wait();
     const std::string name = FileName();
-    const auto store = [&] { disks_->TryEach([&](Disk& disk) { Store(disk, name); }); };
-    if ((co_await Try(host_->Offload(store))).ok()) stored_name_ = name;
+    if ((co_await Try(host_->Offload([&] { Store(name); }))).ok()) stored_name_ = name;
     stored_.NotifyAll();
     if (stored_name_ != name) co_await host_->Sleep(kPingTimeout);
+  }
+}
+
+// The new name is safe before the old one goes. Of two, the later id counts.
+void FolderIdentity::Store(const std::string& name) {
+  disk_->Create(name)->Sync();
+  disk_->SyncFolder("");
+  for (const std::string& other : disk_->List("")) {
+    if (other != name && ClaimIn(other)) disk_->Remove(other);
   }
 }
 

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "cluster/protocol/membership.pb.h"
-#include "cluster/store/disk_set.h"
 #include "runtime/base/signal.h"
 #include "runtime/base/task.h"
 #include "runtime/io/disk.h"
@@ -30,17 +29,11 @@ pb::ClusterMarks MarksOf(std::string_view secret, std::vector<std::string> coord
 // The kConflict that refuses a folder. `instead` says what differs.
 Error ForeignFolder(const pb::FolderClaim& claim, std::string_view instead);
 
-// What the folder says, without a process. It only lists the folder, and blocks.
-pb::FolderClaim ClaimOf(Disk& disk);
-
-// Makes the folder say this, unless it names this cluster or a later one. It blocks.
-void StoreClaim(Disk& disk, const pb::FolderClaim& claim);
-
 // The id is kept in the name of an empty file, which needs no room and cannot be damaged.
 class FolderIdentity {
  public:
-  // Lists the folders, and changes nothing. `marks` are those of the process.
-  FolderIdentity(Host& host, DiskSet& disks, std::string process, pb::ClusterMarks marks);
+  // Lists the folder, and changes nothing. `marks` are those of the process.
+  FolderIdentity(Host& host, Disk& disk, std::string process, pb::ClusterMarks marks);
 
   [[nodiscard]] const pb::FolderClaim& claim() const { return claim_; }
 
@@ -56,9 +49,10 @@ class FolderIdentity {
 
  private:
   [[nodiscard]] std::string FileName() const;
+  void Store(const std::string& name);
 
   Host* host_;
-  DiskSet* disks_;
+  Disk* disk_;
   pb::ClusterMarks marks_;
   pb::FolderClaim claim_;
   std::string stored_name_;

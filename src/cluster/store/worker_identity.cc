@@ -3,9 +3,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
-#include <vector>
 
-#include "cluster/store/folder_identity.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/error.h"
@@ -68,25 +66,6 @@ std::optional<Identity> ReadIdentity(Disk& disk) {
   return is_good ? std::optional(identity) : std::nullopt;
 }
 
-// Finds the value that all folders with one share.
-struct Agreement {
-  void Note(const WorkerDisk& disk, uint64_t its_value) {
-    if (its_value == 0 || its_value == value) return;
-    if (value != 0) {
-      throw Error(ErrorKind::kConflict,
-                  "{} and {} belong to different {}, {:016x} and {:016x}. Give an empty folder in "
-                  "place of one of them",
-                  folder, disk.folder, of, value, its_value);
-    }
-    value = its_value;
-    folder = disk.folder;
-  }
-
-  std::string_view of;
-  uint64_t value = 0;
-  std::string folder;
-};
-
 }  // namespace
 
 std::optional<WorkerId> FindWorkerId(Disk& disk) {
@@ -94,32 +73,8 @@ std::optional<WorkerId> FindWorkerId(Disk& disk) {
   return identity ? std::optional(identity->id) : std::nullopt;
 }
 
-std::optional<WorkerId> FindSharedWorkerId(std::span<const WorkerDisk> disks) {
-  Agreement cluster{.of = "clusters"};
-  Agreement worker{.of = "workers"};
-  std::vector<Error> unread;
-  for (const WorkerDisk& disk : disks) {
-    uint64_t its_cluster = 0;
-    WorkerId its_worker;
-    try {
-      its_cluster = OriginOf(ClaimOf(*disk.disk).cluster());
-      its_worker = FindWorkerId(*disk.disk).value_or(WorkerId());
-    } catch (const Error& error) {
-      if (error.kind() != ErrorKind::kNotFound) unread.push_back(error);
-    }
-    cluster.Note(disk, its_cluster);
-    worker.Note(disk, its_worker);
-  }
-  if (worker.value != 0) return WorkerId(worker.value);
-  if (2 * unread.size() >= disks.size()) throw Error(unread.front());
-  return std::nullopt;
-}
-
 void ClaimFolder(Disk& disk, WorkerId id) {
   const std::optional<Identity> identity = ReadIdentity(disk);
-  if (identity && identity->id != id) {
-    throw Error(ErrorKind::kConflict, "it belongs to another worker, {:016x}", identity->id);
-  }
   const uint32_t version = identity ? identity->folder_version : 0;
   try {
     if (version < kFolderVersion) WriteIdentity(disk, id);

@@ -8,7 +8,6 @@
 #include "cluster/protocol/limits.h"
 #include "cluster/protocol/worker_state.h"
 #include "cluster/store/blob_store.h"
-#include "cluster/store/disk_set.h"
 #include "cluster/worker/coordinator_link.h"
 #include "runtime/base/memory.h"
 #include "runtime/base/tally.h"
@@ -41,8 +40,7 @@ struct WorkerCounters {
 
 struct WorkerContext {
   Host& host;
-  DiskSet& disks;
-  Disk& disk;  // The disks in use, as one.
+  Disk& disk;
   BlobStore& blobs;
   RpcClient& rpc;  // With the cluster's pass.
   RpcServer& server;

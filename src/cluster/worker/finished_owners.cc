@@ -72,8 +72,7 @@ class FinishedOwners {
     const Semaphore::Permit turn = co_await TakeTurn();
     if (known_ != saved_) {
       std::vector<IdRange> ranges = known_;
-      co_await worker_->host.Offload(
-          [&] { worker_->disks.TryEach([&](Disk& disk) { Save(disk, ranges); }); });
+      co_await worker_->host.Offload([&] { Save(worker_->disk, ranges); });
       saved_ = std::move(ranges);
     }
     co_return pb::Empty();
@@ -90,17 +89,16 @@ class FinishedOwners {
   }
 
  private:
-  // The first also reads the file, of which each disk has its own.
+  // The first also reads the file.
   Task<Semaphore::Permit> TakeTurn() {
     Semaphore::Permit turn =
         co_await Within(worker_->host, kLookupTimeout, "the disk", turns_.Acquire());
     if (!loaded_) {
-      std::vector<std::vector<IdRange>> files;
       co_await worker_->host.Offload([&] {
-        worker_->disks.TryEach([&](Disk& disk) { KeepRoom(disk, files.emplace_back(Load(disk))); });
+        saved_ = Load(worker_->disk);
+        KeepRoom(worker_->disk, saved_);
       });
-      for (const auto& file : files) std::ranges::copy(file, std::back_inserter(known_));
-      if (std::ranges::count(files, files.front()) == std::ssize(files)) saved_ = files.front();
+      std::ranges::copy(saved_, std::back_inserter(known_));
       known_ = Joined(std::move(known_));
       loaded_ = true;
     }

@@ -42,8 +42,8 @@ Task<> AnswerMeanwhile(const HttpRequest& request, HttpReply& reply) {
 
 }  // namespace
 
-Task<> AwaitOwnCluster(Host& host, DiskSet& disks, Listener& http_listener, WorkerOptions options) {
-  const FolderIdentity folder(host, disks, options.name, pb::ClusterMarks());
+Task<> AwaitOwnCluster(Host& host, Disk& disk, Listener& http_listener, WorkerOptions options) {
+  const FolderIdentity folder(host, disk, options.name, pb::ClusterMarks());
   if (folder.claim().cluster() == 0) co_return;
   RpcClient rpc(host, MakeClusterPass(options.secret), options.address, 1);
   std::set<std::string> not_refusing(options.coordinators.begin(), options.coordinators.end());

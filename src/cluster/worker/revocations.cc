@@ -41,32 +41,23 @@ class Revocations {
 
  private:
   void ForEachStored(const auto& use) {
-    ReadInPieces(OpenLongest().get(),
-                 [&](std::string_view piece) { ForEachTokenHash(piece, use); });
+    ReadInPieces([&](std::string_view piece) { ForEachTokenHash(piece, use); });
   }
 
   // A rename may have been left unsynced, by a failure or by this worker's last run.
   void SyncName() {
-    if (!name_is_synced_) worker_->disks.TryEach([](Disk& disk) { disk.SyncFolder(""); });
+    if (!name_is_synced_) worker_->disk.SyncFolder("");
     name_is_synced_ = true;
   }
 
-  // Each disk has its own file, which only grows. Null if there is none.
-  std::unique_ptr<File> OpenLongest() {
-    std::unique_ptr<File> longest;
-    worker_->disks.TryEach([&](Disk& disk) {
-      try {
-        std::unique_ptr<File> file = disk.Open(kFile);
-        if (!longest || file->Size() > longest->Size()) longest = std::move(file);
-      } catch (const Error& error) {
-        if (error.kind() != ErrorKind::kNotFound) throw;
-      }
-    });
-    return longest;
-  }
-
-  static void ReadInPieces(File* file, const std::function<void(std::string_view)>& use) {
-    if (file == nullptr) return;
+  void ReadInPieces(const std::function<void(std::string_view)>& use) {
+    std::unique_ptr<File> file;
+    try {
+      file = worker_->disk.Open(kFile);
+    } catch (const Error& error) {
+      if (error.kind() != ErrorKind::kNotFound) throw;
+      return;
+    }
     const uint64_t size = file->Size() / kTokenHashDigits * kTokenHashDigits;
     std::string piece;
     for (uint64_t at = 0; at < size; at += piece.size()) {
@@ -97,14 +88,10 @@ class Revocations {
   }
 
   void Append(std::string_view hashes) {
-    const std::unique_ptr<File> stored = OpenLongest();
-    worker_->disks.TryEach([&](Disk& disk) { Rewrite(disk, stored.get(), hashes); });
-  }
-
-  void Rewrite(Disk& disk, File* stored, std::string_view hashes) {
+    Disk& disk = worker_->disk;
     const std::unique_ptr<File> draft = disk.Create(kDraft);
     uint64_t size = 0;
-    ReadInPieces(stored, [&](std::string_view piece) {
+    ReadInPieces([&](std::string_view piece) {
       draft->Write(size, piece);
       size += piece.size();
     });

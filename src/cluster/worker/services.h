@@ -1,7 +1,6 @@
 // A worker's services. Each registers its handlers before it first waits, and runs until cancelled.
 #pragma once
 
-#include "cluster/store/folder_identity.h"
 #include "cluster/worker/context.h"
 #include "runtime/base/task.h"
 #include "runtime/io/network.h"
@@ -17,8 +16,7 @@ Task<> ServeReads(WorkerContext& worker, Listener& http_listener);
 Task<> ServeRevocations(WorkerContext& worker);
 Task<> ServeFinishedOwners(WorkerContext& worker);
 Task<> CollectGarbage(WorkerContext& worker);
-Task<> RemoveDuplicates(WorkerContext& worker);  // This one ends after one round.
 Task<> ScrubBlobs(WorkerContext& worker);
-Task<> TestDisks(WorkerContext& worker, const FolderIdentity& folder);
+Task<> TestDisk(WorkerContext& worker);
 
 }  // namespace eshuf

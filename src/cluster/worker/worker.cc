@@ -10,7 +10,6 @@
 #include "cluster/store/folder_identity.h"
 #include "cluster/store/worker_identity.h"
 #include "cluster/worker/context.h"
-#include "cluster/worker/disks.h"
 #include "cluster/worker/services.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/checksum.h"
@@ -79,7 +78,6 @@ pb::Heartbeat Describe(const WorkerContext& worker, const WorkerOptions& options
   heartbeat.set_unix_seconds(worker.host.UnixSeconds());
   heartbeat.set_disk_device(space.device);
   heartbeat.set_disk_recycled_bytes(worker.counters.recycled_bytes);
-  for (pb::DiskReport& disk : worker.disks.Reports()) *heartbeat.add_disks() = std::move(disk);
   heartbeat.set_blobs_damaged(worker.blobs.blobs_damaged());
   heartbeat.set_bytes_sent(worker.counters.bytes_sent);
   heartbeat.set_bytes_spilled(worker.counters.bytes_spilled);
@@ -112,20 +110,15 @@ struct EchoService {
 
 }  // namespace
 
-Task<> RunWorker(Host& host, DiskSet& disks, Listener& rpc_listener, Listener& http_listener,
+Task<> RunWorker(Host& host, Disk& disk, Listener& rpc_listener, Listener& http_listener,
                  WorkerOptions options) {
   // Without a stored id, this is a new worker: coordinators then take all copies of the old one for
   // lost, which is never wrong.
-  const std::optional<WorkerId> stored_id = FindSharedWorkerId(disks.all());
+  const std::optional<WorkerId> stored_id = FindWorkerId(disk);
   const bool folder_is_new = !stored_id;
   const WorkerId id = stored_id ? *stored_id : NewId(host, options.address);
-  Disk& disk = disks.joined();
-  FolderIdentity folder(host, disks, options.name, MarksOf(options.secret, options.coordinators));
-  if (disks.several()) {
-    AdmitDisks(disks, {.id = id, .claim = folder.claim()});
-  } else {
-    ClaimFolder(disk, id);
-  }
+  FolderIdentity folder(host, disk, options.name, MarksOf(options.secret, options.coordinators));
+  ClaimFolder(disk, id);
   const uint64_t incarnation = host.Random();
   const WorkerMemory memory = MemoryOfWorker(options.memory_bytes, options.url);
   MemoryPool work(memory.WorkBytes());
@@ -144,7 +137,6 @@ Task<> RunWorker(Host& host, DiskSet& disks, Listener& rpc_listener, Listener& h
   server.Handle(echo, &EchoService::Answer);
   WorkerCounters counters{.disk_space = disk.Space()};
   WorkerContext worker{.host = host,
-                       .disks = disks,
                        .disk = disk,
                        .blobs = blobs,
                        .rpc = rpc,
@@ -173,7 +165,7 @@ Task<> RunWorker(Host& host, DiskSet& disks, Listener& rpc_listener, Listener& h
   services.Spawn(ServeReads(worker, http_listener));
   services.Spawn(ServeRevocations(worker));
   services.Spawn(ServeFinishedOwners(worker));
-  services.Spawn(TestDisks(worker, folder));
+  services.Spawn(TestDisk(worker));
   services.Spawn(ServeDiskSpeed(worker));
   services.Spawn(ScrubBlobs(worker));
   services.Spawn(WatchDiskSpace(worker, disk_silence));

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "cluster/protocol/membership.pb.h"
-#include "cluster/store/disk_set.h"
 #include "runtime/base/task.h"
+#include "runtime/io/disk.h"
 #include "runtime/io/host.h"
 
 namespace eshuf {
@@ -18,7 +18,7 @@ struct WorkerOptions {
   std::string machine;
   std::string rack;
   std::vector<uint64_t> host_marks;  // Workers that share one are on one host.
-  std::string folder;                // The path of its first disk, which is locked while it runs.
+  std::string folder;                // The path of its disk, which is locked while it runs.
   std::string secret;
   std::vector<std::string> coordinators;  // The coordinators' RPC addresses.
   uint64_t memory_bytes = 0;
@@ -33,13 +33,13 @@ struct WorkerOptions {
   std::function<void(pb::Heartbeat&)> report_usage;
 };
 
-// Returns once the worker may run on these folders, which it only lists. Throws kConflict if
-// they belong to another cluster.
-Task<> AwaitOwnCluster(Host& host, DiskSet& disks, Listener& http_listener, WorkerOptions options);
+// Returns once the worker may run on this folder, which it only lists. Throws kConflict if the
+// folder belongs to another cluster.
+Task<> AwaitOwnCluster(Host& host, Disk& disk, Listener& http_listener, WorkerOptions options);
 
 // Runs until cancelled. Stopping it at any moment loses nothing that it has confirmed. Throws as
 // AwaitOwnCluster does if the coordinators become another cluster's.
-Task<> RunWorker(Host& host, DiskSet& disks, Listener& rpc_listener, Listener& http_listener,
+Task<> RunWorker(Host& host, Disk& disk, Listener& rpc_listener, Listener& http_listener,
                  WorkerOptions options);
 
 }  // namespace eshuf

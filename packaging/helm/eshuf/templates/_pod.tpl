@@ -2,7 +2,6 @@
 {{- define "eshuf.pod" -}}
 {{- $release := .chart.Release.Name }}
 {{- $values := .chart.Values }}
-{{- $moreDisks := untilStep 1 (ternary (int (.pool.disks | default 1)) 1 (eq .name "workers")) 1 }}
 {{- $isMeta := eq .name "meta" -}}
 serviceAccountName: {{ $release }}
 # Kubernetes would add variables such as ESHUF_PORT.
@@ -37,11 +36,7 @@ containers:
       - node
       - --coordinators={{ include "eshuf.hosts" .chart }}
       - --advertise=$(POD_HOST)
-      {{- /* Each of several folders must exist. */}}
-      - --dir=/data{{ if not $moreDisks }}/eshuf{{ end }}
-      {{- range $moreDisks }}
-      - --dir=/data{{ . }}
-      {{- end }}
+      - --dir=/data/eshuf
       - --secret-file=/secret/secret
       - --copies={{ $values.copies }}
       {{- if $values.tls.enabled }}
@@ -95,9 +90,6 @@ containers:
       capabilities: {drop: [ALL]}
     volumeMounts:
       - {name: data, mountPath: /data}
-      {{- range $moreDisks }}
-      - {name: data{{ . }}, mountPath: /data{{ . }}}
-      {{- end }}
       - {name: tmp, mountPath: /tmp}
       - {name: scripts, mountPath: /chart}
       - {name: secret, mountPath: /secret}

@@ -43,8 +43,7 @@ spec:
     spec: {{- include "eshuf.pod" (dict "chart" $ "name" $name "pool" $pool) | nindent 6 }}
   {{- if ne $name "spot" }}
   volumeClaimTemplates:
-    {{- range $disk := until (ternary (int ($pool.disks | default 1)) 1 (eq $name "workers")) }}
-    - metadata: {name: data{{ if $disk }}{{ $disk }}{{ end }}}
+    - metadata: {name: data}
       spec:
         accessModes: [ReadWriteOnce]
         {{- with $pool.storageClassName }}
@@ -52,6 +51,5 @@ spec:
         {{- end }}
         resources:
           requests: {storage: {{ $pool.storage }}}
-    {{- end }}
   {{- end }}
 {{- end }}

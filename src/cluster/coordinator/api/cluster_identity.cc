@@ -43,8 +43,7 @@ Task<> Tell(RpcClient& rpc, pb::Peer worker, pb::ClusterId cluster) {
 ClusterIdentity::ClusterIdentity(CoordinatorContext& coordinator)
     : coordinator_(&coordinator),
       folders_(&coordinator.fleet.membership.folders()),
-      disks_(coordinator.disk),
-      folder_(coordinator.host, disks_, coordinator.options.name,
+      folder_(coordinator.host, coordinator.disk, coordinator.options.name,
               MarksOf(coordinator.options.secret, coordinator.options.all_addresses)) {
   folders_->own().marks = MarksOf(coordinator.options.secret, coordinator.options.all_addresses);
   folders_->own().id_of_folder = folder_.claim().cluster();

@@ -29,7 +29,6 @@ class ClusterIdentity {
 
   CoordinatorContext* coordinator_;
   FolderCheck* folders_;
-  DiskSet disks_;
   FolderIdentity folder_;
   Semaphore reading_{1};  // So that no answer replaces a later one.
 };

@@ -220,7 +220,6 @@ class Look {
     uint64_t draining = 0;
     std::vector<std::string> silent;
     std::vector<std::string> failing;
-    std::vector<std::string> dropped;
     for (const auto& [name, member] : membership.ByName()) {
       const bool drains = member->drains();
       if (!member->live && !drains) silent.push_back(name + std::string(WhySilent(*member)));
@@ -228,10 +227,6 @@ class Look {
       ++(drains ? draining : live);
       const std::string_view failure = DiskTrouble(*member);
       if (!failure.empty() && !drains) failing.push_back(fmt::format("{} ({})", name, failure));
-      for (const pb::DiskReport& disk : member->heartbeat.disks()) {
-        if (disk.failure().empty() || drains) continue;
-        dropped.push_back(fmt::format("{} of {} ({})", disk.folder(), name, disk.failure()));
-      }
       NoteCertificate(name, member->heartbeat);
       ++versions_[member->heartbeat.version()];
     }
@@ -239,7 +234,6 @@ class Look {
     if (live == 0) Problem(problems::kNoWorkers, "no worker takes data");
     ProblemWith(problems::kWorkerSilent, "silent workers", silent);
     ProblemWith(problems::kDiskFailing, "workers with a failing or read-only disk", failing);
-    ProblemWith(problems::kDiskDropped, "failed disks, which their workers do without", dropped);
     std::vector<std::string> duplicates;
     std::vector<std::string> namesakes;
     for (const auto& [incarnation, duplicate] : membership.duplicates()) {

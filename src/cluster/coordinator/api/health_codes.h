@@ -31,7 +31,6 @@ inline constexpr ProblemCode kWorkerSilent{"worker_silent"};
 inline constexpr ProblemCode kWorkerBlocked{"worker_blocked"};
 inline constexpr ProblemCode kWorkerNameTaken{"worker_name_taken"};
 inline constexpr ProblemCode kDiskFailing{"disk_failing"};
-inline constexpr ProblemCode kDiskDropped{"disk_dropped"};
 inline constexpr ProblemCode kFolderCopied{"folder_copied"};
 inline constexpr ProblemCode kFolderForeign{"folder_foreign"};
 inline constexpr ProblemCode kClusterIdMissing{"cluster_id_missing"};

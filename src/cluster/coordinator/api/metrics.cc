@@ -3,7 +3,6 @@
 #include "cluster/coordinator/api/health.h"
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/jobs/dispatcher.h"
-#include "cluster/coordinator/membership/absentees.h"
 
 namespace eshuf {
 namespace {
@@ -15,7 +14,6 @@ constexpr Metric kJobSeconds{"eshuf_job_seconds_total", "phase",
 constexpr Metric kLive{"eshuf_worker_live", "worker", "1 while its heartbeats arrive."};
 constexpr Metric kDiskFree{"eshuf_worker_disk_free_bytes", "worker", "Free space on its disk."};
 constexpr Metric kDiskSize{"eshuf_worker_disk_size_bytes", "worker", "The size of its disk."};
-constexpr Metric kFailedDisks{"eshuf_worker_failed_disks", "worker", "Disks that it does without."};
 constexpr Metric kPeakRss{"eshuf_worker_peak_rss_bytes", "worker", "Its peak resident memory."};
 constexpr Metric kPace{"eshuf_worker_task_seconds_per_byte", "worker", "Of its recent tasks."};
 constexpr Metric kLateness{"eshuf_worker_lateness", "worker",
@@ -49,7 +47,6 @@ void AddWorkers(const Membership& membership, Metrics& metrics) {
     add(kLive, member->live);
     add(kDiskFree, member->heartbeat.disk_free_bytes());
     add(kDiskSize, member->heartbeat.disk_total_bytes());
-    add(kFailedDisks, DroppedDisks(*member));
     add(kPeakRss, member->heartbeat.peak_rss_bytes());
     add(kPace, member->heartbeat.task_seconds_per_byte());
     add(kLateness, membership.ScoreOf(member->id()));

@@ -25,14 +25,6 @@ nlohmann::json Describe(const Member& member, const Membership& membership, Inst
   if (membership.IsInMaintenance(member.id()))
     maintained_until = membership.maintenance().at(member.id());
   const pb::Heartbeat& heartbeat = member.heartbeat;
-  nlohmann::json disks = nlohmann::json::array();
-  for (const pb::DiskReport& disk : heartbeat.disks()) {
-    disks.push_back(
-        {{"folder", disk.folder()},
-         {"total_bytes", disk.total_bytes()},
-         {"free_bytes", disk.free_bytes()},
-         {"failure", disk.failure().empty() ? nlohmann::json() : nlohmann::json(disk.failure())}});
-  }
   return {{"name", heartbeat.name()},
           {"id", IdText(member.id())},
           {"run", IdText(heartbeat.incarnation())},
@@ -49,7 +41,6 @@ nlohmann::json Describe(const Member& member, const Membership& membership, Inst
           {"cores", heartbeat.cores()},
           {"disk_total_bytes", heartbeat.disk_total_bytes()},
           {"disk_free_bytes", heartbeat.disk_free_bytes()},
-          {"disks", disks},
           {"blobs_damaged", heartbeat.blobs_damaged()},
           {"bytes_sent", heartbeat.bytes_sent()},
           {"bytes_spilled", heartbeat.bytes_spilled()},

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "cluster/coordinator/documents/steps.h"
-#include "cluster/coordinator/membership/absentees.h"
 #include "cluster/coordinator/replicas/seek_each.h"
 #include "cluster/protocol/coding.h"
 #include "cluster/protocol/digests.h"
@@ -380,8 +379,8 @@ void JobBlocks::AddSilentHolders(const Membership& membership, uint32_t slot,
   Holders known = holders(slot);
   for (const WorkerId id : HoldersOf(listed)) {
     const Member* const member = membership.Find(id);
-    const bool answers = member != nullptr && member->reach == Reach::kAnswers &&
-                         !member->disk_fails() && DroppedDisks(*member) == 0;
+    const bool answers =
+        member != nullptr && member->reach == Reach::kAnswers && !member->disk_fails();
     if (!answers && std::ranges::count(known, id) == 0) known.push_back(id);
   }
   if (known != holders(slot)) rediscovered_[FirstOfItsBlock(slot)] = std::move(known);

@@ -2,12 +2,9 @@
 
 #include <algorithm>
 #include <map>
-#include <vector>
 
 #include "cluster/coordinator/catalog/closed_teams.h"
 #include "cluster/coordinator/catalog/keys.h"
-#include "cluster/coordinator/membership/absentees.h"
-#include "cluster/coordinator/replicas/held_blobs.h"
 #include "cluster/protocol/control.pb.h"
 #include "runtime/base/task_group.h"
 
@@ -21,26 +18,6 @@ constexpr const char* kRestore =
 constexpr const char* kNewerData =
     "it to answer, since it may hold data that is newer than the restored backup. `eshuf orphans "
     "--remove` gives up all such data";
-constexpr const char* kFailedDisk =
-    "its failed disk, which may hold data that is missing. To give that disk up, restart the node "
-    "with an empty folder in its place";
-
-bool HasSeveralDisks(const Member* worker) {
-  return worker != nullptr && !worker->heartbeat.disks().empty();
-}
-
-// A disk that has just been unmounted looks empty, and fails its tests before it is dropped.
-bool LacksADisk(const Member* worker) {
-  return HasSeveralDisks(worker) && (DroppedDisks(*worker) > 0 || worker->FailedItsTest());
-}
-
-Task<> TestDisksIfDataIsMissing(Fleet fleet, const std::set<WorkerId>& workers,
-                                const Dependence& dependence) {
-  if (!dependence.on_all_silent) co_return;
-  std::vector<WorkerId> tested(workers.begin(), workers.end());
-  std::erase_if(tested, [&](WorkerId id) { return !HasSeveralDisks(fleet.membership.Find(id)); });
-  co_await TestDisks(fleet, std::move(tested));
-}
 
 // Of `older`, those that still write and are of a kind that is awaited.
 Writers StillAwaited(Writers older, const Writers& writers, bool loads, bool others) {
@@ -90,7 +67,6 @@ Task<> DrainWatch::Update() {
   const Writers writers = co_await ListWriters();
   const LetGo let_go = co_await AskJobs();
   const Dependence dependence = co_await check_(workers);
-  co_await TestDisksIfDataIsMissing(coordinator_->fleet, workers, dependence);
   // After the checks, which may have copied such data to workers that had none.
   const std::set<std::string> in_doubt = co_await newer_data_->Update();
   const bool metadata_is_lost = co_await AwaitsRestore();
@@ -196,7 +172,6 @@ std::string DrainWatch::WhyNeeded(const std::string& id, bool is_notice,
   if (dependence.on_all_silent && (worker == nullptr || !worker->live)) {
     return "it to answer, since it may hold data that is missing";
   }
-  if (dependence.on_all_silent && LacksADisk(worker)) return kFailedDisk;
   // One that was drained by name, and has not been heard, could be any unknown holder. But those
   // in maintenance have names of their own.
   const auto may_be_it = [&](WorkerId holder) {

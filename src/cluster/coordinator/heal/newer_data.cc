@@ -8,7 +8,6 @@
 
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/heal/report.h"
-#include "cluster/coordinator/membership/absentees.h"
 
 namespace eshuf {
 namespace {
@@ -83,13 +82,8 @@ Task<Workers> NewerDataWatch::Update() {
   Workers cleared;
   for (const std::string& id : co_await ListWorkers(coordinator))
     (before->workers.contains(id) ? cleared : in_doubt).insert(id);
-  std::set<WorkerId> lacking_disks;
-  for (const auto& [id, worker] : coordinator.fleet.membership.members()) {
-    if (DroppedDisks(worker) > 0) lacking_disks.insert(id);
-  }
   const BlobSummary blob_summary = co_await BlobSummary::Take(coordinator.fleet);
   for (const WorkerId worker : blob_summary.answered()) {
-    if (lacking_disks.contains(worker)) continue;
     cleared.insert(IdText(worker));
     in_doubt.erase(IdText(worker));
   }

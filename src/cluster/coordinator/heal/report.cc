@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "cluster/coordinator/catalog/keys.h"
-#include "cluster/coordinator/membership/absentees.h"
 #include "cluster/coordinator/replicas/room_for_copies.h"
 #include "cluster/protocol/worker_state.h"
 #include "records/order/digest.h"
@@ -100,8 +99,7 @@ uint64_t HashOfWorker(const Member& member) {
   if (!member.live) return 0;
   const uint64_t disk = (member.FailedItsTest() ? 2 : 0) + (member.disk_fails() ? 1 : 0);
   // The healer counts on no copy of a drained worker.
-  const uint64_t disks = (4 * DroppedDisks(member)) + (member.duty == Duty::kDrained ? 0 : disk);
-  return HashOf({member.id(), StateOf(member.heartbeat), disks});
+  return HashOf({member.id(), StateOf(member.heartbeat), member.duty == Duty::kDrained ? 0 : disk});
 }
 
 std::optional<Situation> InTerm(std::optional<HealerTerm> term, uint64_t workers) {

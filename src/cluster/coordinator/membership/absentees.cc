@@ -7,11 +7,6 @@
 
 namespace eshuf {
 
-uint64_t DroppedDisks(const Member& worker) {
-  return std::ranges::count_if(worker.heartbeat.disks(),
-                               [](const pb::DiskReport& disk) { return !disk.failure().empty(); });
-}
-
 Absentees::Absentees(const Membership& membership, WantedFor wanted_for) {
   for (const auto& [name, member] : membership.ByName()) {
     const bool may_reboot =
@@ -19,7 +14,7 @@ Absentees::Absentees(const Membership& membership, WantedFor wanted_for) {
     if (member->reach != Reach::kAnswers && (!member->drains() || may_reboot)) {
       names_[member->id()] = name;
     } else if (wanted_for == WantedFor::kBlobs && member->live && !member->drains() &&
-               (member->disk_fails() || DroppedDisks(*member) > 0)) {
+               member->disk_fails()) {
       names_[member->id()] = name + " (its disk fails)";
     }
   }

@@ -12,10 +12,6 @@
 
 namespace eshuf {
 
-// A dropped disk may come back with its blobs, until the node is started without it. So a worker
-// that has dropped a disk cannot tell that it lacks a blob.
-uint64_t DroppedDisks(const Member& worker);
-
 // A snapshot. A worker stops counting when it is drained or forgotten, or comes back with an empty
 // disk. But only the drain of a silent worker gives up its blobs at once. A worker that was heard
 // during its drain may be rebooting, so its blobs are awaited for kAbsenceMax.

@@ -8,7 +8,6 @@
 #include <utility>
 
 #include "cluster/coordinator/membership/absence_timing.h"
-#include "cluster/coordinator/membership/absentees.h"
 #include "cluster/protocol/notice_timing.h"
 #include "cluster/protocol/timing.h"
 #include "cluster/protocol/worker_state.h"
@@ -92,9 +91,7 @@ void Membership::Note(const pb::Heartbeat& heartbeat, Member& member) {
     member.missed_since = member.no_report_since.value_or(member.heard);
   }
   if (!member.live) member.no_report_since.reset();
-  const uint64_t dropped_disks = DroppedDisks(member);
   pb::Heartbeat earlier = std::exchange(member.heartbeat, heartbeat);
-  if (DroppedDisks(member) != dropped_disks) member.steady_since = now;
   member.heartbeat.set_machine(std::move(*earlier.mutable_machine()));
   member.heartbeat.set_rack(std::move(*earlier.mutable_rack()));
   member.site = Site::Of(heartbeat);

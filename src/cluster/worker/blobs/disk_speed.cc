@@ -1,6 +1,6 @@
-// Measures the disks when a coordinator first asks.
+// Measures the disk when a coordinator first asks.
 #include <algorithm>
-#include <map>
+#include <optional>
 #include <string>
 
 #include "cluster/protocol/disk_speed.pb.h"
@@ -25,24 +25,20 @@ class DiskMeter {
     speed.set_in_memory(worker_->counters.disk_space.in_memory);
     if (speed.in_memory()) co_return speed;
     const Semaphore::Permit turn = co_await turns_.Acquire();
-    double bytes_per_second = 0;
-    for (const size_t disk : worker_->disks.InUse()) {
-      if (!took_.contains(disk)) {
-        const Instant began = worker_->host.Now();
-        co_await worker_->host.Offload([&] { WriteProbe(*worker_->disks.all()[disk].disk); });
-        took_[disk] = std::max<Duration>(worker_->host.Now() - began, 1ms);
-      }
-      bytes_per_second += kProbeBytes / Seconds(took_[disk]);
+    if (!took_) {
+      const Instant began = worker_->host.Now();
+      co_await worker_->host.Offload([this] { WriteProbe(); });
+      took_ = std::max<Duration>(worker_->host.Now() - began, 1ms);
     }
-    speed.set_bytes_per_second(static_cast<uint64_t>(bytes_per_second));
+    speed.set_bytes_per_second(static_cast<uint64_t>(kProbeBytes / Seconds(*took_)));
     co_return speed;
   }
 
  private:
   // The bytes are random, since a file system may compress.
-  static void WriteProbe(Disk& disk) {
+  void WriteProbe() const {
     const std::string bytes = SecureRandomBytes(kWriteBytes);
-    const std::unique_ptr<File> file = disk.CreateScratch();
+    const std::unique_ptr<File> file = worker_->disk.CreateScratch();
     for (uint64_t offset = 0; offset < kProbeBytes; offset += kWriteBytes)
       file->Write(offset, bytes);
     file->Sync();
@@ -50,7 +46,7 @@ class DiskMeter {
 
   WorkerContext* worker_;
   Semaphore turns_{1};
-  std::map<size_t, Duration> took_;  // By disk.
+  std::optional<Duration> took_;
 };
 
 }  // namespace

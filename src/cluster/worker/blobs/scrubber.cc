@@ -31,13 +31,12 @@ size_t Skip(const Disk::NameSource& next, size_t count) {
 Task<> ScrubOne(WorkerContext& worker, OwnerId owner, std::string name) {
   Host& host = worker.host;
   uint64_t bytes = 0;
-  const uint64_t bytes_per_second = kBytesPerSecond * worker.disks.all().size();
   const Instant began = host.Now();
   const Result<> read =
       co_await Try(host.Offload([&] { bytes = worker.blobs.Scrub(owner, name); }));
   if (read.Is(ErrorKind::kCorrupt)) host.Log("scrub_found_damage", "{}", read.error().what());
   co_await host.Sleep(
-      std::max<Duration>((kFastPoll / 10) + (1ms * (bytes * 1000 / bytes_per_second)),
+      std::max<Duration>((kFastPoll / 10) + (1ms * (bytes * 1000 / kBytesPerSecond)),
                          kRestForEachRead * (host.Now() - began)));
 }
 

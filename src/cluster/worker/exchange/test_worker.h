@@ -62,7 +62,6 @@ struct LoneWorker {
   std::unique_ptr<Disk> disk;
   WorkerMemory memory;
   pb::ExchangeJob job;
-  DiskSet disks{*disk};
   BlobStore blobs{*disk};
   RpcClient rpc{*host, MakeClusterPass(kSecret)};
   RpcServer server{*host, kSecret, 1, [] { return 0; }};
@@ -71,7 +70,6 @@ struct LoneWorker {
   MemoryPool work{memory.WorkBytes()};
   MemoryPool frames{memory.FramePoolBytes()};
   WorkerContext context{.host = *host,
-                        .disks = disks,
                         .disk = *disk,
                         .blobs = blobs,
                         .rpc = rpc,

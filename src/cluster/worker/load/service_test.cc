@@ -97,8 +97,7 @@ class LoadServiceTest : public testing::Test {
     const auto disk = OpenRealDisk(folder_.Path(name));
     const auto rpc = host_->network().Listen(AnyOwnPort());
     const auto http = host_->network().Listen(AnyOwnPort());
-    DiskSet disks(*disk);
-    co_await RunWorker(*host_, disks, *rpc, *http,
+    co_await RunWorker(*host_, *disk, *rpc, *http,
                        {.name = name,
                         .secret = std::string(kSecret),
                         .coordinators = {listener_->address()},

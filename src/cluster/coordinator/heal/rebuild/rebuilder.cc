@@ -10,7 +10,6 @@
 #include "cluster/coordinator/holdings/holding.h"
 #include "cluster/coordinator/holdings/search.h"
 #include "cluster/coordinator/http/gatekeeper.h"
-#include "cluster/coordinator/membership/absentees.h"
 #include "cluster/coordinator/replicas/claim.h"
 #include "cluster/coordinator/source/withdrawn_roots.h"
 #include "cluster/protocol/timing.h"
@@ -63,9 +62,8 @@ bool NoHolderMayReturn(const Membership& membership, const pb::Segment& segment,
   const auto denied_by = denials.find(segment.begin());
   if (denied_by == denials.end()) return false;
   return std::ranges::all_of(HoldersOf(segment.blob()), [&](WorkerId id) {
-    return membership.IsGone(id) ||
-           (denied_by->second.contains(id) && membership.IsLive(id) &&
-            membership.Find(id)->steady_since <= asked && DroppedDisks(*membership.Find(id)) == 0);
+    return membership.IsGone(id) || (denied_by->second.contains(id) && membership.IsLive(id) &&
+                                     membership.Find(id)->steady_since <= asked);
   });
 }
 

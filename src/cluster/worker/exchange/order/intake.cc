@@ -11,7 +11,6 @@ namespace {
 
 // Each core takes a chunk of the task's memory.
 constexpr uint64_t kBytesForEachCore = 64 * kChunkBytes;
-constexpr uint64_t kBytesForEachDisk = 8 * kChunkBytes;
 constexpr uint64_t kStageBytes = kMiB + kSectorBytes;
 constexpr size_t kDirectLanesMin = 3;  // Some gather while others wait for the disk.
 
@@ -21,9 +20,8 @@ constexpr Duration kRoomWait = kFrameHoldTimeout / 5;
 // A smaller worker has too little room for the pieces that come while it waits for the disk.
 constexpr uint64_t kDirectWorkerBytesMin = 512 * kMiB;
 
-std::vector<SegmentDrafts::Lane> CarveLanes(const TaskContext& task, size_t segments,
+std::vector<SegmentDrafts::Lane> CarveLanes(const WorkerContext& worker, size_t segments,
                                             std::span<char>& memory) {
-  const WorkerContext& worker = task.worker;
   const size_t ample = memory.size() / kBytesForEachCore;
   const bool direct = worker.memory.total_bytes >= kDirectWorkerBytesMin && ample > 0 &&
                       !worker.counters.disk_space.in_memory;
@@ -32,12 +30,6 @@ std::vector<SegmentDrafts::Lane> CarveLanes(const TaskContext& task, size_t segm
   while (lanes.size() < std::min<size_t>({threads, segments, 1 + ample})) {
     lanes.push_back({.chunk = Carve<char>(memory, lanes.empty() ? 0 : kChunkBytes),
                      .stage = Carve<char>(memory, direct ? kStageBytes : 0)});
-  }
-  // A lane keeps only one disk busy at a time. Without waves, a worker has many tasks at once, and
-  // each has just enough memory for its records.
-  const size_t affordable = task.state.job.has_waves() ? memory.size() / kBytesForEachDisk : 0;
-  while (lanes.size() < std::min({worker.disks.all().size(), segments, affordable})) {
-    lanes.push_back({.chunk = Carve<char>(memory, kChunkBytes)});
   }
   return lanes;
 }
@@ -48,7 +40,7 @@ Intake::Intake(TaskContext& task, SegmentDrafts& drafts, std::span<char> memory)
     : task_(&task),
       drafts_(&drafts),
       memory_(memory),
-      lanes_(CarveLanes(task, drafts.size(), memory)),
+      lanes_(CarveLanes(task.worker, drafts.size(), memory)),
       scratch_(Carve<char>(memory, SortBytesOf(task.state.job, task.places.size(), memory.size()))),
       room_(memory.first(memory.size() - kFrameBytes)),
       spill_(task.worker, memory.last(kFrameBytes)),

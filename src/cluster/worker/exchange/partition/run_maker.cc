@@ -161,39 +161,7 @@ Task<> RunMaker::WritePart(RunParts& parts) {
   worker.counters.bytes_spilled += bytes;
 }
 
-Task<> RunMaker::TryToRead(const uint32_t* key, int& blocks_read) {
-  WorkerContext& worker = task_->worker;
-  Unread& unread = unread_.at(key);
-  const bool evicts = OutgrowsCache(*task_);
-  const Result<> read = co_await Try(worker.host.Offload([&] {
-    BlobReader blob(worker.blobs, request_->blocks(unread.block).block().blob());
-    blob.Read(unread.offset, unread.room);
-    if (evicts) blob.Evict();
-  }));
-  if (!read.ok()) co_return;
-  ShowProgress(++blocks_read);
-  unread.is_in_room = true;
-}
-
-Task<> RunMaker::ReadAhead() {
-  WorkerContext& worker = task_->worker;
-  std::vector<const uint32_t*> keys;
-  keys.reserve(unread_.size());
-  for (const auto& [key, unread] : unread_) keys.push_back(key);
-  int blocks_read = std::max(blocks_ended_ - static_cast<int>(keys.size()), 0);
-  co_await ForEach(worker.host, keys.size(), worker.disks.all().size(),
-                   [&](size_t index) { return TryToRead(keys[index], blocks_read); });
-  for (const uint32_t* key : keys) {
-    Unread& unread = unread_.at(key);
-    if (!unread.is_in_room) continue;
-    if (unread.auditor != nullptr)
-      co_await worker.host.Offload([&] { unread.auditor->SeeAll(unread.unseen); });
-    unread_.erase(key);
-  }
-}
-
 Task<> RunMaker::Flush() {
-  if (task_->worker.disks.several() && unread_.size() > 1) co_await ReadAhead();
   if (std::ranges::any_of(auditors_, std::identity())) {
     co_await task_->worker.host.Offload([&] {
       for (size_t i = 0; i < blocks_.size(); ++i) {

@@ -73,13 +73,7 @@ class RunMaker {
     int block;     // Of the request.
     BlockAuditor* auditor;
     SourceBlock unseen;  // By the auditor. Empty without one.
-    bool is_in_room = false;
   };
-
-  // Reads the unread blocks into their rooms from several disks at once. One that this worker
-  // cannot read stays unread.
-  Task<> ReadAhead();
-  Task<> TryToRead(const uint32_t* key, int& blocks_read);
 
   Task<> WritePart(RunParts& parts);
   Task<> Scatter(std::span<const NumberedBlock> part, std::span<char> scratch);
