@@ -45,8 +45,6 @@ std::optional<Value> ExpectedOf(std::string_view line) {
   const Json& id = object.at("id");
   if (id.is_string()) return Value(FieldKind::kString, id);
   if (id.is_number_integer()) return Value(FieldKind::kInteger, id.dump());
-  if (id.is_number()) return Value(FieldKind::kFloat, "");
-  if (id.is_boolean()) return Value(FieldKind::kBoolean, "");
   return Value(id.is_null() ? FieldKind::kNull : FieldKind::kOther, "");
 }
 
@@ -54,8 +52,7 @@ void ReadAsRow(std::string_view input) {
   const std::string_view shape = CutAt(input, "\n");
   if (shape.empty()) return;
   pb::Field::Column column;
-  column.set_type(
-      static_cast<pb::Field::Column::Type>(shape.size() % pb::Field::Column::Type_ARRAYSIZE));
+  column.set_type(static_cast<pb::Field::Column::Type>(shape.size() % 3));
   for (const unsigned char bits : shape) {
     pb::RowPart& part = *column.add_parts();
     part.set_value_level(1 + (bits & 3));

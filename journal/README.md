@@ -16,7 +16,7 @@ To understand the design, read the first entry of each group, in this order.
 | [order](order.md) | Capping or redrawing a full bucket changes the odds. Sorting by a keyed cipher does not, and lets the work be cut up in any way. |
 | [uniformity](uniformity.md) | A scatter plot misses four of five biased schemes, so each statistical test is shown to reject one. |
 | [mixtures](mixtures.md) | An epoch that takes only some records needs a witness that shares no code with the filter. |
-| [filters](filters.md) | A filter belongs where lines are cut. Parsing whole lines more than doubled the local command's work, so long strings are passed over. |
+| [filters](filters.md) | Not in the product. A filter belongs where lines are cut. Parsing whole lines more than doubled the local command's work, so long strings are passed over. |
 | [holdout-by-a-key](holdout-by-a-key.md) | A rewritten Parquet file moved a holdout by content. Workers now read one field of each record, in pieces. |
 | [holdout-by-content](holdout-by-content.md) | With a holdout by position, removing one line put nearly all validation records into training. |
 

@@ -1,5 +1,7 @@
 # Filters and renames
 
+**Filters and renames are not in the product.** To have them, revert the commit "Take out filters and renamed columns".
+
 **Problem.** Public corpora come with scores and languages in columns, and each team wants another cut. Writing a filtered copy first costs a pass and the room for it,
 and a recipe then names files that only that team has. Two tables could not be mixed if one called its text `content`.
 

@@ -152,7 +152,6 @@ The manual was also shortened, by a fifth. A comparison of each page's old and n
 - `lost-partitions` reads one folder such as `label=pos/` alone, with a note, but not as a `--part`. Parquet gets the column, unless that folder is far above the input.
 - `uncommitted` refuses a `part-0-tid-7-*` beside `_started_7` without `_committed_7`. `energon-splits` refuses a tar that `.nv-meta/split.yaml` does not list under `train`, beside one that it does.
   `copies` also knows `a.jsonl.gz`, `a (1).jsonl` and a path that is reached twice. An input is read twice only if it is given twice in the same spelling.
-- A filter refuses an unknown column, and a constant of another type than the column's.
 - `tar --concatenate`, a large `--blocking-factor` and joined empty tars can end a tar with as many zeros as a stopped download. It then needs `webdataset:unchecked`.
 - A `.npy` file without a header can be read as `fixed:BYTES`. TFRecord's CRCs are checked, and so are those of Parquet pages that have one.
 - A token file is refused if it disagrees with its header, or if its tokens look like another type, such as `int64`. The indexes that it is compared with are Dolma's `N.csv.gz`, datatrove's

@@ -117,14 +117,13 @@ ListedInputs ListWithinMemory(const LocalShuffleOptions& options, bool as_source
     request.manifest_bytes = std::max(request.manifest_bytes, bytes);
     RequireRoomForManifests(request);
   };
-  Inputs inputs =
-      List(options, as_sources,
-           Selecting(options.columns, options.where,
-                     {.rules = {.sets = SetsAllowed(options), .allowed = options.allowed},
-                      .bytes_max = ListingBytesMax(request.memory_bytes),
-                      .refuse = refuse,
-                      .footers_at_once = footers_at_once,
-                      .admit_manifests = admit_manifests}));
+  Inputs inputs = List(options, as_sources,
+                       {{.sets = SetsAllowed(options), .allowed = options.allowed},
+                        options.columns,
+                        ListingBytesMax(request.memory_bytes),
+                        refuse,
+                        footers_at_once,
+                        admit_manifests});
   if (options.mix.after) admit_manifests(inputs.files, BytesToReadManifest(options.mix.after->job));
   options.on_listed(inputs);
   request.exclusion_bytes = ExclusionBytes(options.mix);
@@ -155,7 +154,6 @@ pb::OutputPlan PlanOutput(const LocalShuffleOptions& options, const pb::Format& 
                           const Digest& input) {
   pb::OutputPlan plan;
   *plan.mutable_format() = format;
-  plan.mutable_format()->clear_selections();
   plan.set_seed(options.seed);
   plan.set_epoch(options.epoch);
   plan.set_records(input.records);

@@ -27,7 +27,6 @@ struct LocalShuffleOptions {
   bool several_sets = false;
   std::vector<std::string> allowed;  // See RuleOptions.
   std::vector<std::string> columns;
-  std::string where;
   bool zstd = false;
   std::optional<uint64_t> memory_bytes;  // For the whole process; by default half of what it may.
   std::optional<unsigned> threads;       // By default one for each core.

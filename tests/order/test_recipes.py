@@ -135,7 +135,7 @@ def test_each_table_is_read_as_it_was(cluster, name, tmp_path):
         (b'{"eshuf_recipe": "1"}', "`eshuf_recipe` is not a count"),
         (b'{"eshuf_recipe": 1,\n"seed": ', "line 2"),
         (b'{"eshuf_recipe": 1, "seed": "caf\xe9"}', "ill-formed UTF-8"),
-        ('\ufeff{"eshuf_recipe": 4}'.encode("utf-16-be"), "needs a newer eshuf"),
+        ('\ufeff{"eshuf_recipe": 3}'.encode("utf-16-be"), "needs a newer eshuf"),
     ],
 )
 def test_a_broken_recipe_is_refused_with_the_cause(eshuf, tmp_path, text, cause):

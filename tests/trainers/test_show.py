@@ -93,16 +93,6 @@ def test_tars_in_another_order_are_refused_though_their_samples_are_as_large(
     assert "not made of these inputs" in eshuf.fail(*show, *inputs[::-1])
 
 
-def test_the_inputs_of_a_folder_of_parquet_are_read_through_its_filter(eshuf, tmp_path):
-    pq = pytest.importorskip("pyarrow.parquet")
-    pq.write_table(pa.table({"n": range(100)}), source := tmp_path / "in.parquet")
-    folder = shuffled(eshuf, source, "--where=n >= 60")
-    shown = eshuf.run("show", folder, 0, "--input", source, "--where=n >= 60").decode()
-    kept = reference.shuffle(list(range(40)), 7)[0]
-    assert shown.startswith(f"== 0: kept record {kept} of {source}, ")
-    assert f"n: {60 + kept}" in shown
-
-
 def test_a_job_names_the_sources_of_records_larger_than_a_read(cluster, name, tmp_path):
     lines = [line * 300_000 if number == ORDER[11] else line for number, line in enumerate(LINES)]
     lines = [line.replace(b"\n", b" ") + b"\n" for line in lines]

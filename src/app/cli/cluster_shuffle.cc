@@ -22,7 +22,6 @@
 #include "records/files/storage.h"
 #include "records/format/manifest.h"
 #include "records/format/parquet_header.h"
-#include "records/format/selection.h"
 #include "records/input/own_output.h"
 #include "records/input/recipe_inputs.h"
 #include "records/order/job_key.h"
@@ -104,13 +103,7 @@ class ClusterShuffle {
     }
     sources_.resize(mixer_ ? SourceNames(options).size() : 1, {.inputs = {.format = format_}});
     for (const pb::InputFile& file : inputs.files) {
-      Inputs& own = sources_[file.source()].inputs;
-      own.files.emplace_back(file).clear_source();
-      own.format.clear_selections();
-      if (const pb::Selection& selection = SelectionOf(format_, file);
-          selection.ByteSizeLong() > 0) {
-        *own.format.add_selections() = selection;
-      }
+      sources_[file.source()].inputs.files.emplace_back(file).clear_source();
       has_pipes_ |= file.stream();
     }
     for (Source& source : sources_) source.stem = holdings_.DatasetName(source.inputs);
@@ -266,7 +259,6 @@ class ClusterShuffle {
     result_.skipped.headers += counts.headers_skipped();
     result_.skipped.members += counts.members_skipped();
     result_.skipped.remainder_bytes += counts.remainder_bytes_skipped();
-    result_.skipped.filtered_out += counts.records_filtered_out();
   }
 
   // A dry run of a job tells what the datasets hold, and the mixture follows from that.

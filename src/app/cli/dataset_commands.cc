@@ -36,7 +36,6 @@ struct Arguments {
   std::string format;
   std::string part = "0/1";
   std::vector<std::string> columns;
-  std::string where;
   std::vector<std::string> allowed;
   bool several_sets = false;
   bool in_place = false;
@@ -89,10 +88,6 @@ void PrintAdded(const AddOptions& options, const Inputs& inputs, const AddResult
   if (inputs.files_left_out > 0) {
     fmt::print("Left out {} hidden or metadata files\n", inputs.files_left_out);
   }
-  if (result.counts.records_filtered_out() > 0) {
-    fmt::print("Skipped {} records that --where does not keep\n",
-               result.counts.records_filtered_out());
-  }
   if (result.counts.blank_lines_skipped() > 0) {
     fmt::print("Skipped {} blank lines\n", result.counts.blank_lines_skipped());
   }
@@ -116,7 +111,7 @@ void Add(const Arguments& arguments) {
                           .sets = arguments.several_sets ? Sets::kSeveral : Sets::kOne,
                           .allowed = arguments.allowed};
   Inputs inputs = ListInputs(arguments.inputs, arguments.format,
-                             Selecting(arguments.columns, arguments.where, {.rules = rules}));
+                             {.rules = rules, .columns = arguments.columns});
   if (options.parts > 1)
     Inspect(
         Stage::kPartListed, rules,
@@ -153,7 +148,6 @@ void Add(const Arguments& arguments) {
              {"blank_lines_skipped", result.counts.blank_lines_skipped()},
              {"headers_skipped", result.counts.headers_skipped()},
              {"header_notes", inputs.notes},
-             {"records_skipped", result.counts.records_filtered_out()},
              {"members_skipped", result.counts.members_skipped()},
              {"remainder_bytes_skipped", result.counts.remainder_bytes_skipped()}});
 }
@@ -230,7 +224,7 @@ void AddDatasetCommands(CLI::App& app) {
   add->add_option("INPUT", arguments->inputs, "Files, folders, globs, s3:// URLs, or - for stdin")
       ->required();
   add->add_option("--format", arguments->format, "The format, if the file names do not settle it");
-  AddSelectionOptions(*add, arguments->columns, arguments->where);
+  AddColumnsOption(*add, arguments->columns);
   AddAllowOption(*add, arguments->allowed);
   add->add_flag("--several-sets", arguments->several_sets,
                 "Read all files, even outputs beside other data, or copies of a file");

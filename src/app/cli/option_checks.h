@@ -34,18 +34,11 @@ inline CLI::Validator SecondsWithUnit() {
       CLI::AsNumberWithUnit::UNIT_REQUIRED);
 }
 
-inline void AddSelectionOptions(CLI::App& command, std::vector<std::string>& columns,
-                                std::string& where) {
-  command
-      .add_option("--columns", columns,
-                  "Of Parquet, keep only these columns, in this order. 'OLD as NEW' renames one")
+inline void AddColumnsOption(CLI::App& command, std::vector<std::string>& columns) {
+  command.add_option("--columns", columns, "Of Parquet, keep only these columns, in this order")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->type_name("NAME,...");
-  command
-      .add_option("--where", where,
-                  "Of Parquet or JSON lines, keep only what matches: \"score > 3 and lang = 'en'\"")
-      ->type_name("EXPRESSION");
 }
 
 inline void AddAllowOption(CLI::App& command, std::vector<std::string>& rules) {

@@ -207,10 +207,9 @@ void Locate(const ReadArguments& arguments) {
   const nlohmann::json origin = cluster.Run(cluster.api().Get(
       JobPath(arguments.job, "positions/" + PercentEncode(arguments.range.position))));
   if (arguments.json) return PrintJson(origin);
-  fmt::print("Input record {}: {}record {} of {}, in dataset {} (all counted from 0)\n",
-             origin.at("record").get<uint64_t>(), origin.contains("where") ? "kept " : "",
-             origin.at("record_in_file").get<uint64_t>(), origin.at("file").dump(),
-             origin.at("dataset").get<std::string>());
+  fmt::print("Input record {}: record {} of {}, in dataset {} (all counted from 0)\n",
+             origin.at("record").get<uint64_t>(), origin.at("record_in_file").get<uint64_t>(),
+             origin.at("file").dump(), origin.at("dataset").get<std::string>());
 }
 
 void PrintUrls(const ReadArguments& arguments) {

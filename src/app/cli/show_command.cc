@@ -96,7 +96,6 @@ void AddOrigins(const ShuffledInputs& given, const Manifest& manifest, const pb:
                      {"record_in_source", origin.appearance.index}});
     }
     if (inputs) record.update({{"file", origin.file}, {"record_in_file", origin.record_in_file}});
-    if (inputs && !given.where.empty()) record["where"] = given.where;
   }
 }
 
@@ -144,9 +143,9 @@ std::string OriginOf(const nlohmann::json& record) {
   const auto within = [&](const char* number, const std::string& whole) {
     return fmt::format("record {} of {}", TextAt(record, number), whole);
   };
-  std::string place = record.contains("file") ? within("record_in_file", TextAt(record, "file"))
-                                              : within("record_in_shard", TextAt(record, "shard"));
-  if (record.contains("where")) place = "kept " + place;
+  const std::string place = record.contains("file")
+                                ? within("record_in_file", TextAt(record, "file"))
+                                : within("record_in_shard", TextAt(record, "shard"));
   if (record.contains("dataset")) {
     return fmt::format("{}, which is {}:{}", place, TextAt(record, "dataset"),
                        TextAt(record, "record_in_dataset"));

@@ -84,7 +84,6 @@ void PrintJson(const LocalShuffleResult& result, const std::string& output, doub
                               {"header_notes", result.header_notes},
                               {"members_skipped", result.skipped.members},
                               {"remainder_bytes_skipped", result.skipped.remainder_bytes},
-                              {"records_skipped", result.skipped.filtered_out},
                               {"bytes_spilled", result.bytes_spilled},
                               {"seconds", seconds},
                               {"cpu_seconds", usage.cpu_seconds},
@@ -93,7 +92,7 @@ void PrintJson(const LocalShuffleResult& result, const std::string& output, doub
     json["tokens"] = result.plan.record_bytes() / token_bytes;
   }
   if (!result.knows_skipped) {
-    for (const char* field : {"blank_lines", "headers", "members", "remainder_bytes", "records"}) {
+    for (const char* field : {"blank_lines", "headers", "members", "remainder_bytes"}) {
       json[fmt::format("{}_skipped", field)] = nullptr;
     }
   }
@@ -109,9 +108,6 @@ void PrintSummary(const LocalShuffleResult& result, const std::string& output, d
   for (const std::string& note : result.header_notes) fmt::print("{}\n", note);
   if (result.files_left_out > 0) {
     fmt::print("Files left out for their names: {}\n", result.files_left_out);
-  }
-  if (result.skipped.filtered_out > 0) {
-    fmt::print("Records that --where left out: {}\n", result.skipped.filtered_out);
   }
   if (result.skipped.blank_lines > 0) {
     fmt::print("Blank lines skipped: {}\n", result.skipped.blank_lines);
@@ -184,7 +180,7 @@ void AddShuffleCommand(CLI::App& app) {
                    "Count the inputs, show what the epoch would hold, and write nothing");
   command.add_option("--format", options.format,
                      fmt::format("{}; by default it follows the file names", kFormatNames));
-  AddSelectionOptions(command, options.columns, options.where);
+  AddColumnsOption(command, options.columns);
   AddAllowOption(command, options.allowed);
   command.add_flag("--several-sets", options.several_sets,
                    "Read all files, even outputs beside other data, or copies of a file");

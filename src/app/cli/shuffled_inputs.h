@@ -17,7 +17,7 @@ struct ShuffledInputs {
   void AddOptions(CLI::App& command) {
     command.add_option("--input", paths, "What was shuffled, in the same order. A job needs none");
     command.add_option("--format", format, "Of the input. Default: the manifest's");
-    AddSelectionOptions(command, columns, where);
+    AddColumnsOption(command, columns);
     command
         .add_option("--exclude", exclude,
                     "For a folder: the excluded records, if they are too many for its manifest")
@@ -27,18 +27,16 @@ struct ShuffledInputs {
 
   // `output` is the epoch's format.
   [[nodiscard]] Inputs List(const Manifest& manifest, const pb::Format& output) const {
-    Inputs inputs =
-        ListSources(paths, format.empty() ? manifest.format : format,
-                    Selecting(columns, where, {.rules = {.mode = RuleOptions::Mode::kOff}}));
+    Inputs inputs = ListSources(paths, format.empty() ? manifest.format : format,
+                                {.rules = {.mode = RuleOptions::Mode::kOff}, .columns = columns});
     AcceptAsTheyAre(inputs);
-    if (IsParquet(output)) inputs.format.set_header(output.header());  // For its rows' version.
+    if (IsParquet(output)) inputs.format = output;  // For the version of its rows.
     return inputs;
   }
 
   std::vector<std::string> paths;
   std::string format;
   std::vector<std::string> columns;
-  std::string where;
   std::vector<std::string> exclude;
 };
 

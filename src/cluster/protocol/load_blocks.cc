@@ -8,7 +8,6 @@
 #include "cluster/protocol/coding.h"
 #include "cluster/protocol/digests.h"
 #include "records/codec/coded_record.h"
-#include "records/format/selection.h"
 #include "records/input/input.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/checksum.h"
@@ -125,7 +124,6 @@ pb::ReadCounts CountsOf(const UnitReader& reader) {
   counts.set_members_skipped(reader.skipped().members);
   counts.set_headers_skipped(reader.skipped().headers);
   counts.set_remainder_bytes_skipped(reader.skipped().remainder_bytes);
-  counts.set_records_filtered_out(reader.skipped().filtered_out);
   return counts;
 }
 
@@ -180,12 +178,6 @@ void RequireSamePart(const pb::UploadRequest& upload, const pb::PartSummary& arr
   if (same_records && same_places && (!arrived.cached() || sent.cached())) return;
   const std::string part =
       upload.parts() > 1 ? fmt::format("part {}/{} of ", upload.part(), upload.parts()) : "";
-  if (!HaveOneSelection(arrived.format(), sent.format())) {
-    throw Error(codes::kDatasetDiffers,
-                "{}dataset {} was added with another --where, or other renames. A dataset never "
-                "changes: choose another name, or remove it with `eshuf dataset rm`",
-                part, upload.dataset());
-  }
   if (same_records && arrived.cached()) {
     throw Error(codes::kDatasetDiffers,
                 "{}dataset {} was added with --cache, so the cluster has one copy and still needs "

@@ -207,60 +207,17 @@ void RewriteGeo(const pb::ParquetField& row, const Descriptions& given, Json& no
   note["columns"] = std::move(columns);
 }
 
-// Of an object with a member for each column.
-void RenameMembers(const Renames& columns, Json& object) {
-  Json renamed = Json::object();
-  for (const auto& [name, source] : columns) {
-    if (object.contains(source)) renamed[name] = object.at(source);
-  }
-  object = std::move(renamed);
-}
-
-// Of a list that has, for some columns, the name or an object with the name.
-void RenameEntries(const Renames& columns, Json& list) {
-  Json renamed = Json::array();
-  for (const Json& entry : list) {
-    const Json old = NameOfIndex(entry.contains("field_name") ? entry.at("field_name") : entry);
-    for (const auto& [name, source] : columns) {
-      if (old != source) continue;
-      Json& copy = renamed.emplace_back(entry);
-      if (name != source) (copy.is_object() ? copy["name"] : copy) = name;
-      if (copy.contains("field_name")) copy["field_name"] = name;
-    }
-  }
-  list = std::move(renamed);
-}
-
-void RenamePandas(const Renames& columns, Json& note) {
-  for (const char* list : {"columns", "index_columns"}) RenameEntries(columns, note.at(list));
-}
-
-void RenameHuggingFace(const Renames& columns, Json& note) {
-  RenameMembers(columns, note.at("info").at("features"));
-}
-
-void RenameSpark(const Renames& columns, Json& note) { RenameEntries(columns, note.at("fields")); }
-
-void RenameGeo(const Renames& columns, Json& note) {
-  RenameMembers(columns, note.at("columns"));
-  const Json primary = std::exchange(note.at("primary_column"), "");
-  for (const auto& [name, source] : columns) {
-    if (primary == source) note["primary_column"] = name;
-  }
-}
-
-// Each rewrite leaves the note empty if none can be true.
+// Each leaves the note empty if none can be true.
 struct Writer {
   std::string_view key;
   void (*rewrite)(const pb::ParquetField& row, const Descriptions& given, Json& note);
-  void (*rename)(const Renames& columns, Json& note);
 };
 
 constexpr std::array kWriters = std::to_array<Writer>({
-    {kPandasKey, RewritePandas, RenamePandas},
-    {kHuggingFaceKey, RewriteHuggingFace, RenameHuggingFace},
-    {"org.apache.spark.sql.parquet.row.metadata", RewriteSpark, RenameSpark},
-    {kGeoKey, RewriteGeo, RenameGeo},
+    {kPandasKey, RewritePandas},
+    {kHuggingFaceKey, RewriteHuggingFace},
+    {"org.apache.spark.sql.parquet.row.metadata", RewriteSpark},
+    {kGeoKey, RewriteGeo},
 });
 
 std::optional<std::string> Rewritten(const Writer& writer, const pb::ParquetField& row,
@@ -324,20 +281,6 @@ void AddMeanings(const Notes& notes, pb::ParquetField& row) {
 bool IsPlainNote(std::string_view key) {
   return std::ranges::count(kWriters, key, &Writer::key) == 0 &&
          std::ranges::count(kAboutRows, key) == 0;
-}
-
-Notes RenamedNotes(Notes notes, const Renames& columns) {
-  for (const std::string_view key : kAboutSchema) notes.erase(std::string(key));
-  for (const Writer& writer : kWriters) {
-    Json note = NoteOf(notes, writer.key);
-    try {
-      writer.rename(columns, note);
-      notes[std::string(writer.key)] = note.dump();
-    } catch (const Json::exception&) {
-      notes.erase(std::string(writer.key));  // There is none that its writer could read.
-    }
-  }
-  return notes;
 }
 
 Notes TrueNotes(const pb::ParquetSchema& schema, std::span<const NoteSource> sources) {

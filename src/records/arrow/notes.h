@@ -38,11 +38,6 @@ void AddMeanings(const Notes& notes, pb::ParquetField& row);
 // Whether eshuf knows nothing of this key, and so keeps it only if all inputs agree in its value.
 bool IsPlainNote(std::string_view key);
 
-using Renames = std::map<std::string, std::string>;  // The old names of columns, by their new ones.
-
-// The notes of a file that has only these columns, by their new names.
-Notes RenamedNotes(Notes notes, const Renames& columns);
-
 struct NoteSource {
   const Notes* notes = nullptr;
   const pb::ParquetField* row = nullptr;  // The stored columns.

@@ -1,7 +1,6 @@
 // From Parquet files to batches of rows.
 #include <algorithm>
 #include <limits>
-#include <map>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -9,11 +8,9 @@
 #include "records/arrow/column_cursor.h"
 #include "records/arrow/limited_pool.h"
 #include "records/arrow/parquet_file.h"
-#include "records/arrow/row_filter.h"
 #include "records/arrow/row_tile.h"
 #include "records/arrow/schema.h"
 #include "records/format/file_names.h"
-#include "records/format/selection.h"
 #include "records/input/extent_reader.h"
 #include "records/input/parquet_library.h"
 #include "records/input/partitions.h"
@@ -35,76 +32,48 @@ struct RowPart {
   std::optional<std::string> folder_value;
 };
 
-// What is read of one file's rows.
-struct RowPlan {
-  RowPlan(const pb::ParquetSchema& schema, const pb::Selection& selection, const std::string& path,
-          const std::shared_ptr<parquet::FileMetaData>& metadata) {
-    const FileSchema own(metadata);
-    const pb::ParquetField all = AllColumnsOf(own, path);
-    std::vector<std::string> names;
-    for (const pb::ParquetField& column : schema.row().children()) names.push_back(column.name());
-    if (schema.old_rows()) {
-      AddLeaves(own, LeavesOf(metadata, /*old=*/true));
-    } else {
-      std::ranges::sort(names);
-    }
-    std::map<std::string, size_t> firsts;  // Of each column's parts, by its name in the file.
-    for (const std::string& name : names) {
-      const std::string source = SourceColumn(selection, all, name);
-      firsts[source] = parts.size();
-      AddColumn(own, path, source, schema.old_rows());
-    }
-    kept_parts = parts.size();
-    if (parts.empty()) throw parquet::ParquetException("its rows have no columns");
-    if (selection.where().empty()) return;
-    if (schema.old_rows()) firsts.clear();
-    for (const FieldPath& field : filter.emplace(selection.where(), all).fields()) {
-      const auto [first, is_new] = firsts.try_emplace(field.front(), parts.size());
-      if (is_new) AddColumn(own, path, field.front(), /*old_rows=*/false);
-      filter_parts.push_back(first->second);
-    }
-  }
-
-  [[nodiscard]] bool SuitsTiles() const {
-    const auto is_flat = [](const RowPart& part) { return !part.leaf || part.leaf->IsFlat(); };
-    return !filter && parts.size() >= kTiledColumnsMin && std::ranges::all_of(parts, is_flat);
-  }
-
+std::vector<RowPart> PartsOfRows(const pb::ParquetSchema& schema, const std::string& path,
+                                 const std::shared_ptr<parquet::FileMetaData>& metadata) {
   std::vector<RowPart> parts;
-  size_t kept_parts = 0;  // Those after them are read only for the filter.
-  std::optional<RowFilter> filter;
-  std::vector<size_t> filter_parts;  // For each of its fields, the first of that column.
-
- private:
-  void AddLeaves(const FileSchema& own, std::vector<RowLeaf> leaves) {
+  const auto add = [&](std::vector<RowLeaf> leaves) {
     for (RowLeaf& leaf : leaves) {
-      parts.push_back({.name = own.metadata().schema()->Column(leaf.column)->path()->ToDotString(),
+      parts.push_back({.name = metadata->schema()->Column(leaf.column)->path()->ToDotString(),
                        .leaf = std::move(leaf)});
     }
+  };
+  std::vector<std::string> names;
+  for (const pb::ParquetField& column : schema.row().children()) names.push_back(column.name());
+  const FileSchema own(metadata);
+  const std::optional<RangeIndex> index = FindRangeIndex(own.notes(), metadata->num_rows());
+  if (schema.old_rows()) {
+    add(LeavesOf(metadata, /*old=*/true));
+  } else {
+    std::ranges::sort(names);
   }
-
-  void AddColumn(const FileSchema& own, const std::string& path, const std::string& name,
-                 bool old_rows) {
+  for (const std::string& name : names) {
     if (const FieldView stored = own.row().Child(name); stored.shape != nullptr) {
-      if (!old_rows) AddLeaves(own, LeavesOf(stored));
-    } else if (const auto index = FindRangeIndex(own.notes(), own.metadata().num_rows());
-               index && index->name == name) {
-      if (!old_rows) parts.push_back({.name = name, .index = index});
+      if (!schema.old_rows()) add(LeavesOf(stored));
+    } else if (index && index->name == name) {
+      if (!schema.old_rows()) parts.push_back({.name = name, .index = index});
     } else if (const std::optional<Partition> folder = FindPartition(path, name)) {
       parts.push_back({.name = name, .folder_value = folder->value});
     } else {
       throw parquet::ParquetException("column `", name, "` is missing");
     }
   }
-};
+  return parts;
+}
+
+bool SuitsTiles(std::span<const RowPart> parts) {
+  const auto is_flat = [](const RowPart& part) { return !part.leaf || part.leaf->IsFlat(); };
+  return parts.size() >= kTiledColumnsMin && std::ranges::all_of(parts, is_flat);
+}
 
 // The rows of one extent.
 class ExtentRows {
  public:
-  ExtentRows(const pb::ParquetSchema& schema, const pb::Selection& selection,
-             const pb::Extent& extent, const ReadLimits& limits)
+  ExtentRows(const pb::ParquetSchema& schema, const pb::Extent& extent, const ReadLimits& limits)
       : schema_(&schema),
-        selection_(&selection),
         extent_(&extent),
         limits_(&limits),
         pool_(limits.decoder_bytes_max),
@@ -112,25 +81,22 @@ class ExtentRows {
         group_(FirstGroupFrom(extent.begin()) - 1),
         end_group_(FirstGroupFrom(extent.end())) {}
 
-  // Writes the next row that is kept into `room`, and returns its size. No value at the end of the
-  // extent.
-  std::optional<uint32_t> Next(std::span<char> room, Skipped& skipped) {
+  // Writes the next row into `room`, and returns its size. No value at the end of the extent.
+  std::optional<uint32_t> Next(std::span<char> room) {
     try {
-      for (;; ++skipped.filtered_out) {
-        while (rows_left_ == 0) {
-          if (!NextGroup()) return std::nullopt;
-        }
-        RowOutput row(room);
-        if (tile_ && tile_->empty()) tile_->Fill(cursors_, rows_left_, column_);
-        --rows_left_;
-        if (tile_ && !tile_->empty()) {
-          const std::string_view bytes = tile_->Take();
-          row.PutBytes(bytes.data(), bytes.size());
-          return bytes.size();
-        }
-        CopyRow(row);
-        if (IsKept()) return starts_[plan_->kept_parts] - room.data();
+      while (rows_left_ == 0) {
+        if (!NextGroup()) return std::nullopt;
       }
+      RowOutput row(room);
+      if (tile_ && tile_->empty()) tile_->Fill(cursors_, rows_left_, column_);
+      --rows_left_;
+      if (tile_ && !tile_->empty()) {
+        const std::string_view bytes = tile_->Take();
+        row.PutBytes(bytes.data(), bytes.size());
+        return bytes.size();
+      }
+      CopyRow(row);
+      return row.at() - room.data();
     } catch (const RowTooLarge&) {
       throw Failure(fmt::format(
           "a record is larger than the limit of {} bytes, which grows with --memory", room.size()));
@@ -168,24 +134,13 @@ class ExtentRows {
   void CopyRow(RowOutput& row) {
     int16_t highest = 0;
     for (column_ = 0; column_ < cursors_.size(); ++column_) {
-      starts_[column_] = row.at();
-      const std::optional<RowLeaf>& leaf = plan_->parts[column_].leaf;
+      const std::optional<RowLeaf>& leaf = parts_[column_].leaf;
       if (!leaf || highest >= leaf->shared_level) {
         highest = cursors_[column_]->CopyRow(row);
       } else if (RowOutput left_out = row; cursors_[column_]->CopyRow(left_out) != highest) {
         throw parquet::ParquetException("it has a value within a struct that is null");
       }
     }
-    starts_.back() = row.at();
-  }
-
-  bool IsKept() {
-    if (!plan_->filter) return true;
-    filter_columns_.clear();
-    for (const size_t part : plan_->filter_parts) {
-      filter_columns_.emplace_back(starts_[part], starts_.back());
-    }
-    return plan_->filter->Keeps(filter_columns_);
   }
 
   std::unique_ptr<ColumnCursor> CursorFor(const RowPart& part, parquet::RowGroupReader& group) {
@@ -211,26 +166,22 @@ class ExtentRows {
     if (rows == 0 && (counts->num_columns() == 0 || counts->ColumnChunk(0)->num_values() == 0)) {
       return true;
     }
-    if (!plan_) {
-      plan_ =
-          std::make_unique<RowPlan>(*schema_, *selection_, GivenPath(extent_->file()), metadata);
-      starts_.resize(plan_->parts.size() + 1);
-      if (plan_->SuitsTiles()) tile_.emplace();
-    }
+    if (parts_.empty()) parts_ = PartsOfRows(*schema_, GivenPath(extent_->file()), metadata);
+    if (parts_.empty()) throw parquet::ParquetException("its rows have no columns");
+    if (!tile_ && SuitsTiles(parts_)) tile_.emplace();
     const uint64_t ahead_bytes = std::min(limits_->decoder_bytes_max / 4, kAheadBytesMax);
     reader_ = file_.OpenFor(group_, ahead_bytes, pool_);
     const auto group = reader_->RowGroup(group_);
-    for (column_ = 0; column_ < plan_->parts.size(); ++column_) {
-      cursors_.push_back(CursorFor(plan_->parts[column_], *group));
+    for (column_ = 0; column_ < parts_.size(); ++column_) {
+      cursors_.push_back(CursorFor(parts_[column_], *group));
     }
     rows_left_ = rows;
     return true;
   }
 
   [[nodiscard]] Error Failure(std::string_view cause) const {
-    const std::string column = plan_ && column_ < plan_->parts.size()
-                                   ? fmt::format(", column `{}`", plan_->parts[column_].name)
-                                   : "";
+    const std::string column =
+        column_ < parts_.size() ? fmt::format(", column `{}`", parts_[column_].name) : "";
     return {ErrorKind::kInvalid,
             "{}, row group {}{}: {}",
             GivenPath(extent_->file()),
@@ -240,14 +191,11 @@ class ExtentRows {
   }
 
   const pb::ParquetSchema* schema_;
-  const pb::Selection* selection_;
   const pb::Extent* extent_;
   const ReadLimits* limits_;
   LimitedPool pool_;
   ParquetFile file_;
-  std::unique_ptr<RowPlan> plan_;    // From the first row group on.
-  std::vector<const char*> starts_;  // Of each part of the last row, and then its end.
-  std::vector<std::string_view> filter_columns_;
+  std::vector<RowPart> parts_;
   int group_;
   int end_group_;
   std::unique_ptr<parquet::ParquetFileReader> reader_;
@@ -259,15 +207,14 @@ class ExtentRows {
 
 class RowReader final : public UnitReader {
  public:
-  RowReader(const pb::Format& format, pb::InputUnit unit, const ReadLimits& limits,
+  RowReader(std::string_view header, pb::InputUnit unit, const ReadLimits& limits,
             std::span<char> buffer)
-      : schema_(ParseParquetHeader(format.header())),
+      : schema_(ParseParquetHeader(header)),
         unit_(std::move(unit)),
         limits_(limits),
         buffer_(buffer),
         sizes_(Carve<uint32_t>(buffer, std::max<size_t>(limits.batch_bytes / 16, 1))),
         bytes_(buffer) {
-    *format_.mutable_selections() = format.selections();
     limits_.record_bytes_max =
         std::min<size_t>(limits.record_bytes_max, std::numeric_limits<int32_t>::max());
   }
@@ -281,10 +228,10 @@ class RowReader final : public UnitReader {
     };
     while (!full() && next_extent_ < unit_.extents_size()) {
       const pb::Extent& extent = unit_.extents(next_extent_);
-      if (!rows_) rows_.emplace(schema_, SelectionOf(format_, extent.file()), extent, limits_);
+      if (!rows_) rows_.emplace(schema_, extent, limits_);
       const size_t records_before = records;
       while (!full()) {
-        const auto size = rows_->Next(bytes_.subspan(bytes, limits_.record_bytes_max), skipped_);
+        const auto size = rows_->Next(bytes_.subspan(bytes, limits_.record_bytes_max));
         if (!size) {
           rows_.reset();
           file_bytes_read_ += extent.end() - extent.begin();
@@ -302,14 +249,13 @@ class RowReader final : public UnitReader {
     return batch;
   }
 
-  [[nodiscard]] Skipped skipped() const override { return skipped_; }
+  [[nodiscard]] Skipped skipped() const override { return {}; }
   [[nodiscard]] uint64_t file_bytes_read() const override {
     return file_bytes_read_ + (rows_ ? rows_->file_bytes_read() : 0);
   }
 
  private:
   pb::ParquetSchema schema_;
-  pb::Format format_;  // Only its selections.
   pb::InputUnit unit_;
   ReadLimits limits_;
   std::span<char> buffer_;
@@ -317,16 +263,15 @@ class RowReader final : public UnitReader {
   std::span<char> bytes_;
   int next_extent_ = 0;
   std::optional<ExtentRows> rows_;
-  Skipped skipped_;
   uint64_t file_bytes_read_ = 0;  // Of the extents that are done.
 };
 
 }  // namespace
 
-std::unique_ptr<UnitReader> OpenParquetUnit(const pb::Format& format, const pb::InputUnit& unit,
+std::unique_ptr<UnitReader> OpenParquetUnit(std::string_view header, const pb::InputUnit& unit,
                                             const ReadLimits& limits, std::span<char> buffer) {
   CHECK(buffer.size() >= limits.BufferBytes());
-  return std::make_unique<RowReader>(format, unit, limits, buffer);
+  return std::make_unique<RowReader>(header, unit, limits, buffer);
 }
 
 }  // namespace eshuf

@@ -2,9 +2,7 @@
 
 #include <arrow/extension_type.h>
 #include <arrow/io/memory.h>
-#include <arrow/ipc/writer.h>
 #include <arrow/type.h>
-#include <arrow/util/base64.h>
 #include <arrow/util/key_value_metadata.h>
 #include <parquet/file_reader.h>
 #include <parquet/file_writer.h>
@@ -15,11 +13,7 @@
 
 #include "records/arrow/categories.h"
 #include "records/arrow/parquet_file.h"
-#include "records/arrow/row_filter.h"
-#include "records/format/file_names.h"
-#include "records/format/selection.h"
 #include "records/input/parquet_library.h"
-#include "records/input/partitions.h"
 #include "runtime/base/crypto.h"
 #include "runtime/base/error.h"
 
@@ -182,68 +176,37 @@ pb::ParquetField ColumnsOf(const FileSchema& own, std::span<const std::string> f
   return row;
 }
 
-// Returns what each column that is kept is called in the file, by its name in the rows.
-Renames KeepColumns(std::span<const std::string> names, const pb::Selection& selection,
-                    const pb::ParquetField& all, pb::ParquetSchema& schema) {
-  Renames kept;
+void KeepColumns(std::span<const std::string> names, pb::ParquetSchema& schema) {
+  const pb::ParquetField all = schema.row();
   schema.mutable_row()->clear_children();
   for (const std::string& name : names) {
-    if (kept.contains(name)) throw parquet::ParquetException("--columns names `", name, "` twice");
-    const std::string source = SourceColumn(selection, all, name);
-    if (const pb::ParquetField* column = FindChild(all, source)) {
-      (*schema.mutable_row()->add_children() = *column).set_name(name);
-      kept[name] = source;
+    if (FindChild(schema.row(), name) != nullptr) {
+      throw parquet::ParquetException("--columns names `", name, "` twice");
+    }
+    if (const pb::ParquetField* column = FindChild(all, name)) {
+      *schema.mutable_row()->add_children() = *column;
     } else if (!schema.no_rows()) {
       std::string found;
       for (const pb::ParquetField& other : all.children()) found += " `" + other.name() + '`';
       throw parquet::ParquetException(
-          fmt::format("it has no column `{}`, only{:.500}", source, found));
+          fmt::format("it has no column `{}`, only{:.500}", name, found));
     }
   }
-  return kept;
 }
 
-// A file without rows that has the stored ones of these columns, by their new names.
-std::string RenamedFile(const FileSchema& own, const Renames& columns) {
-  const GroupNode& root = *own.metadata().schema()->group_node();
-  parquet::schema::NodeVector nodes;
-  arrow::FieldVector fields;
-  for (const auto& [name, source] : columns) {
-    const FieldView stored = own.row().Child(source);
-    if (stored.shape == nullptr) continue;
-    const Node& node = *root.field(root.FieldIndex(source));
-    nodes.push_back(CopyOf(node, name, node.repetition()));
-    if (own.has_arrow_schema()) fields.push_back(stored.read->field->WithName(name));
-  }
-  return EmptyFile(root.name(), nodes, RenamedNotes(own.notes(), columns), fields);
-}
-
-pb::ParquetSchema SchemaOf(ParquetFile& file, std::string_view path,
-                           std::span<const std::string> folder_keys,
-                           std::span<const std::string> columns, const pb::Selection& selection,
-                           ParquetFindings* findings) {
+pb::ParquetSchema SchemaOf(ParquetFile& file, std::span<const std::string> folder_keys,
+                           std::span<const std::string> columns) {
   const FileSchema own(file.footer().metadata);
   pb::ParquetSchema schema;
   schema.set_no_rows(file.footer().rows_before.back() == 0);
   *schema.mutable_row() = ColumnsOf(own, folder_keys);
-  Renames kept;
-  if (!columns.empty()) kept = KeepColumns(columns, selection, AllColumnsOf(own, path), schema);
-  if (findings != nullptr) {
-    for (const auto& [name, source] : kept) findings->sources.push_back(source);
-  }
-  if (!selection.where().empty() && !schema.no_rows()) {
-    const RowFilter checked(selection.where(), AllColumnsOf(own, path));
-  }
+  if (!columns.empty()) KeepColumns(columns, schema);
   for (pb::ParquetField& column : *schema.mutable_row()->mutable_children()) {
-    const FieldView stored = own.row().Child(kept.empty() ? column.name() : kept.at(column.name()));
+    const FieldView stored = own.row().Child(column.name());
     if (stored.shape != nullptr) ReadCategories(file, *stored.read, column);
   }
   for (const auto& [key, value] : own.notes()) {
     if (IsPlainNote(key)) schema.add_notes(key + Sha256(value));
-  }
-  if (std::ranges::any_of(kept, [](const auto& names) { return names.first != names.second; })) {
-    schema.add_files(RenamedFile(own, kept));
-    return schema;
   }
   const GroupNode& root = *own.metadata().schema()->group_node();
   parquet::schema::NodeVector nodes;
@@ -253,14 +216,6 @@ pb::ParquetSchema SchemaOf(ParquetFile& file, std::string_view path,
 }
 
 }  // namespace
-
-pb::ParquetField AllColumnsOf(const FileSchema& own, std::string_view path) {
-  std::vector<std::string> keys;
-  for (std::string_view folder = FolderOf(path); !folder.empty(); folder = FolderOf(folder)) {
-    if (auto partition = PartitionOf(folder)) keys.push_back(std::move(partition->key));
-  }
-  return ColumnsOf(own, keys);
-}
 
 FieldView FieldView::Child(std::string_view name) const {
   const auto child = std::ranges::find(shape->children(), name, &pb::ParquetField::name);
@@ -328,18 +283,6 @@ std::string EmptyFile(const std::string& root_name, const parquet::schema::NodeV
   return bytes->ToString();
 }
 
-std::string EmptyFile(const std::string& root_name, const parquet::schema::NodeVector& columns,
-                      const Notes& notes, const arrow::FieldVector& fields) {
-  const auto pairs = std::make_shared<arrow::KeyValueMetadata>();
-  for (const auto& [key, value] : notes) pairs->Append(key, value);
-  if (!fields.empty()) {
-    PARQUET_ASSIGN_OR_THROW(const auto bytes,
-                            arrow::ipc::SerializeSchema(arrow::Schema(fields, pairs)));
-    pairs->Append(kArrowKey, arrow::util::base64_encode(bytes->ToString()));
-  }
-  return EmptyFile(root_name, columns, pairs);
-}
-
 std::shared_ptr<parquet::FileMetaData> MetadataOf(const std::string& empty_file) {
   return parquet::ReadMetaData(
       std::make_shared<arrow::io::BufferReader>(arrow::Buffer::FromString(empty_file)));
@@ -349,12 +292,11 @@ void RequireArrow() {}
 
 pb::ParquetSchema ReadParquetSchema(const pb::InputFile& file,
                                     std::span<const std::string> folder_keys,
-                                    std::span<const std::string> columns,
-                                    const pb::Selection& selection, ParquetFindings* findings) {
+                                    std::span<const std::string> columns, uint64_t* last_joint) {
   ParquetFile opened(file);
   try {
-    if (findings != nullptr) findings->last_joint = opened.FindLastJoint();
-    return SchemaOf(opened, GivenPath(file), folder_keys, columns, selection, findings);
+    if (last_joint != nullptr) *last_joint = opened.FindLastJoint();
+    return SchemaOf(opened, folder_keys, columns);
   } catch (const Error&) {
     throw;
   } catch (const std::exception& error) {

@@ -47,9 +47,6 @@ class FileSchema {
   pb::ParquetField row_;
 };
 
-// The stored columns, and then all that the metadata or the folders on the file's path hold.
-pb::ParquetField AllColumnsOf(const FileSchema& own, std::string_view path);
-
 // The type itself, unless it is an extension.
 std::shared_ptr<arrow::DataType> StorageOf(const std::shared_ptr<arrow::DataType>& type);
 
@@ -62,9 +59,6 @@ parquet::schema::NodePtr CopyOf(const parquet::schema::Node& node);
 // To a Parquet file without rows, and back.
 std::string EmptyFile(const std::string& root_name, const parquet::schema::NodeVector& columns,
                       std::shared_ptr<const arrow::KeyValueMetadata> pairs);
-// Arrow's schema is made of `fields`, and left out if there are none.
-std::string EmptyFile(const std::string& root_name, const parquet::schema::NodeVector& columns,
-                      const Notes& notes, const arrow::FieldVector& fields);
 std::shared_ptr<parquet::FileMetaData> MetadataOf(const std::string& empty_file);
 
 }  // namespace eshuf

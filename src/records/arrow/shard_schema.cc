@@ -1,6 +1,9 @@
 // From the joined schemas of the inputs to the schema and the metadata of the shards.
 #include <arrow/extension_type.h>
+#include <arrow/ipc/writer.h>
 #include <arrow/type.h>
+#include <arrow/util/base64.h>
+#include <arrow/util/key_value_metadata.h>
 
 #include <algorithm>
 #include <deque>
@@ -146,8 +149,14 @@ std::string SettledFile(const pb::ParquetSchema& schema) {
   if (notes == first.notes() && std::ranges::equal(columns.fields, rows[0].read->children, same)) {
     return EmptyFile(root_name, columns.nodes, first.metadata().key_value_metadata());
   }
-  if (std::ranges::none_of(files, &FileSchema::has_arrow_schema)) columns.fields.clear();
-  return EmptyFile(root_name, columns.nodes, notes, columns.fields);
+  const auto pairs = std::make_shared<arrow::KeyValueMetadata>();
+  for (const auto& [key, value] : notes) pairs->Append(key, value);
+  if (std::ranges::any_of(files, &FileSchema::has_arrow_schema)) {
+    PARQUET_ASSIGN_OR_THROW(const auto bytes,
+                            arrow::ipc::SerializeSchema(arrow::Schema(columns.fields, pairs)));
+    pairs->Append(kArrowKey, arrow::util::base64_encode(bytes->ToString()));
+  }
+  return EmptyFile(root_name, columns.nodes, pairs);
 }
 
 }  // namespace

@@ -5,10 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <span>
-#include <string>
 #include <string_view>
-#include <vector>
 
 #include "records/codec/record_bytes.h"
 #include "records/fields/field.pb.h"
@@ -18,16 +15,14 @@ namespace eshuf {
 enum class FieldKind : uint8_t {
   kString,
   kInteger,  // Of at most 64 bits.
-  kFloat,    // Any other number.
-  kBoolean,
-  kNull,   // Or NaN.
-  kOther,  // An array or an object.
+  kNull,
+  kOther,  // Another number, a boolean, an array or an object.
   kMissing,
   kMalformed,  // A JSON line breaks its format's rules, or a row does before the field's end.
 };
 
-// Takes a string's UTF-8, a number in decimal, or `true` or `false` in parts, each with its offset
-// in that text. The text may begin again at the offset 0.
+// Takes a string's UTF-8 or an integer's decimal digits in parts, each with its offset in that
+// text. The text may begin again at the offset 0.
 using TextSink = std::function<void(uint64_t offset, std::string_view part)>;
 
 // For one thread.
@@ -35,29 +30,13 @@ class FieldReader {
  public:
   virtual ~FieldReader() = default;
 
-  // What `text` is given counts only for a string, a number or a boolean. Throws as the record
-  // does.
+  // What `text` is given counts only for a string or an integer. Throws as the record does.
   virtual FieldKind Read(RecordBytes& record, const TextSink& text) = 0;
 };
 
 // Reads the object's last member of that name, as most parsers do. Like Python, it accepts NaN,
 // Infinity and half a surrogate pair, which it gives as U+FFFD.
 std::unique_ptr<FieldReader> MakeJsonFieldReader(std::string_view name);
-
-// The names that lead from the top level of a record to a field.
-using FieldPath = std::vector<std::string>;
-
-// The same for several fields in one pass. A field within a null is null.
-class JsonFieldsReader {
- public:
-  static std::unique_ptr<JsonFieldsReader> Make(std::vector<FieldPath> paths);
-  virtual ~JsonFieldsReader() = default;
-
-  // `texts` and the result have an entry for each path. The result lasts until the next call.
-  // Names and strings may be cut after `text_bytes`, and their ends are then not checked.
-  virtual std::span<const FieldKind> Read(std::string_view line, size_t text_bytes,
-                                          std::span<const TextSink> texts) = 0;
-};
 
 // The column must outlive the reader.
 std::unique_ptr<FieldReader> MakeRowFieldReader(const pb::Field::Column& column);

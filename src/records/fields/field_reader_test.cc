@@ -69,12 +69,8 @@ TEST_F(Fields, OnlyTheLastMemberOfTheTopLevelCounts) {
 
 TEST_F(Fields, OtherValuesAreToldApart) {
   EXPECT_EQ(IdOf(R"({"id":null})").first, kNull);
-  EXPECT_EQ(IdOf(R"({"id":NaN})").first, kNull);
-  EXPECT_EQ(IdOf(R"({"id":true})").first, kBoolean);
-  for (const std::string value : {"1.0", "1e3", "18446744073709551616", "-Infinity"}) {
-    EXPECT_EQ(IdOf(R"({"id":)" + value + '}').first, kFloat) << value;
-  }
-  for (const std::string value : {"[1]", "{}"}) {
+  for (const std::string value :
+       {"1.0", "1e3", "18446744073709551616", "true", "[1]", "{}", "NaN"}) {
     EXPECT_EQ(IdOf(R"({"id":)" + value + '}').first, kOther) << value;
   }
   EXPECT_EQ(IdOf(R"({'id':1})").first, kMalformed);

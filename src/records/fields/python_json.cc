@@ -29,8 +29,8 @@ std::string_view PythonJson::Next() {
     offset_ += more.size();
     at_end = more.empty();
   }
-  const size_t held_back = at_end ? 0 : kLookAheadBytes;
-  for (given_ = 0; given_ + held_back < buffer_.size();) given_ += MendAt(given_);
+  const size_t end = buffer_.size() - (at_end ? 0 : kLookAheadBytes);
+  for (given_ = 0; given_ < end;) given_ += MendAt(given_);
   return std::string_view(buffer_).substr(0, given_);
 }
 
@@ -41,11 +41,8 @@ size_t PythonJson::MendAt(size_t at) {
   };
   if (rest.front() == '"') in_string_ = !in_string_;
   if (!in_string_) {
-    if (rest.starts_with("NaN")) {
-      buffer_.insert(at, 1, ' ');
-      return put("null");
-    }
-    return rest.starts_with("Infinity") ? put("1e000999") : 1;
+    if (rest.starts_with("NaN")) return put("0.0");
+    return rest.starts_with("Infinity") ? put("0.000000") : 1;
   }
   if (rest.front() != '\\' || rest.size() == 1) return 1;
   const Half half = SurrogateAt(rest);

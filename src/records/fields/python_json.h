@@ -10,8 +10,7 @@
 
 namespace eshuf {
 
-// Gives a record with null for NaN, a number beyond all doubles for Infinity, and U+FFFD for each
-// such escape.
+// Gives a record with a fraction in place of each such word, and U+FFFD for each such escape.
 class PythonJson {
  public:
   explicit PythonJson(RecordBytes& record) : record_(&record) {}

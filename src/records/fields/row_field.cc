@@ -2,8 +2,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <bit>
-#include <cmath>
 
 #include "records/fields/field_reader.h"
 
@@ -88,13 +86,6 @@ class RowCursor {
   bool overran_ = false;
 };
 
-// The shortest decimal that stands for the value, so that 0.7 in 32 bits is not less than 0.7.
-FieldKind GiveFloat(auto value, const TextSink& text) {
-  if (std::isnan(value)) return FieldKind::kNull;
-  text(0, fmt::to_string(value));
-  return FieldKind::kFloat;
-}
-
 class RowFieldReader final : public FieldReader {
  public:
   explicit RowFieldReader(const pb::Field::Column& column) : column_(&column) {}
@@ -106,9 +97,7 @@ class RowFieldReader final : public FieldReader {
       const pb::RowPart& part = column_->parts(index);
       if (highest >= part.shared_level()) highest = row.SkipPart(part);
     }
-    const pb::RowPart& own = *column_->parts().rbegin();
-    const FieldKind kind =
-        highest < own.shared_level() ? FieldKind::kNull : TakeValue(row, own, text);
+    const FieldKind kind = TakeValue(row, *column_->parts().rbegin(), text);
     return row.overran() ? FieldKind::kMalformed : kind;
   }
 
@@ -119,16 +108,8 @@ class RowFieldReader final : public FieldReader {
       row.TakeString(text);
       return FieldKind::kString;
     }
-    if (column_->type() == pb::Field::Column::BOOLEAN) {
-      text(0, row.TakeLittleEndian(1) != 0 ? "true" : "false");
-      return FieldKind::kBoolean;
-    }
     const bool wide = part.value_bytes() == sizeof(uint64_t);
     const uint64_t bits = row.TakeLittleEndian(wide ? sizeof(uint64_t) : sizeof(uint32_t));
-    if (column_->type() == pb::Field::Column::FLOAT) {
-      return wide ? GiveFloat(std::bit_cast<double>(bits), text)
-                  : GiveFloat(std::bit_cast<float>(static_cast<uint32_t>(bits)), text);
-    }
     const int64_t with_sign = wide ? static_cast<int64_t>(bits) : static_cast<int32_t>(bits);
     text(0, column_->type() == pb::Field::Column::SIGNED ? fmt::to_string(with_sign)
                                                          : fmt::to_string(bits));

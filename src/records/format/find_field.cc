@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <optional>
 #include <vector>
 
 #include "records/format/parquet_header.h"
@@ -61,93 +60,58 @@ std::vector<const pb::ParquetField*> InRowOrder(const pb::ParquetField& parent) 
   return children;
 }
 
-// Adds the field's parts up to `last`, and returns whether that was among them. `path` has the
-// levels of the field's parent.
-bool AddParts(const pb::ParquetField& field, const pb::ParquetField& last, pb::RowPart path,
-              Column& column) {
+// `path` has the levels of the field's parent.
+void AddParts(const pb::ParquetField& field, pb::RowPart path, Column& column) {
   path.set_value_level(path.value_level() + 1);
   if (field.children().empty()) {
     path.set_value_bytes(ValueBytesOf(field.type()));
     *column.add_parts() = path;
-    return &field == &last;
+    return;
   }
   if (field.type() != "struct") {
     path.set_value_level(path.value_level() + 1);
     if (path.list_level() == 0) path.set_list_level(path.value_level());
   }
   for (const pb::ParquetField* child : InRowOrder(field)) {
-    if (AddParts(*child, last, path, column)) return true;
+    AddParts(*child, path, column);
     path.set_shared_level(path.value_level());
   }
-  return false;
 }
 
-std::optional<Column::Type> KeyTypeOf(const pb::ParquetField& field) {
-  const std::string& type = field.type();
+Column::Type TypeOf(const pb::ParquetField& column) {
+  const std::string& type = column.type();
   if (type == "string" || type == "enum" || type == kNullType) return Column::STRING;
   if (type.starts_with("uint")) return Column::UNSIGNED;
-  if (std::ranges::count(kSignedTypes, type) > 0 && !field.meaning().starts_with(" as duration"))
+  if (std::ranges::count(kSignedTypes, type) > 0 && !column.meaning().starts_with(" as duration"))
     return Column::SIGNED;
-  return std::nullopt;
+  throw Error(ErrorKind::kInvalid, "column `{}` is {:.300}, and not a string or an integer",
+              column.name(), type + column.meaning());
 }
 
-Column::Type Required(std::optional<Column::Type> type, const pb::ParquetField& field,
-                      std::string_view wanted) {
-  if (type) return *type;
-  throw Error(ErrorKind::kInvalid, "column `{}` is {:.300}, and not {}", field.name(),
-              field.type() + field.meaning(), wanted);
-}
-
-Column FindColumn(const pb::ParquetSchema& schema, const std::string& name) {
+Column FindColumn(const pb::ParquetSchema& schema, std::string_view name) {
   if (schema.old_rows()) {
     throw Error(ErrorKind::kInvalid,
                 "to read a column of Parquet rows of eshuf 0.2.0, add their dataset again");
   }
-  const pb::ParquetField& key = FieldAt(schema.row(), {&name, 1});
   Column column;
-  column.set_type(Required(KeyTypeOf(key), key, "a string or an integer"));
+  std::string others;
   for (const pb::ParquetField* each : InRowOrder(schema.row())) {
-    if (AddParts(*each, key, {}, column)) break;
+    AddParts(*each, {}, column);
+    others += " `" + each->name() + '`';
+    if (each->name() != name) continue;
+    column.set_type(TypeOf(*each));
+    return column;
   }
-  return column;
+  throw Error(ErrorKind::kInvalid, "the rows have no column `{}`, only{:.500}", name, others);
 }
 
 }  // namespace
-
-const pb::ParquetField& FieldAt(const pb::ParquetField& row, std::span<const std::string> path) {
-  const pb::ParquetField* field = &row;
-  for (const std::string& name : path) {
-    const pb::ParquetField& parent = *field;
-    if (parent.type() == kNullType) break;
-    if (&parent != &row && parent.type() != "struct") Required(std::nullopt, parent, "a struct");
-    field = FindChild(parent, name);
-    if (field != nullptr) continue;
-    std::string others;
-    for (const pb::ParquetField* each : InRowOrder(parent)) others += " `" + each->name() + '`';
-    throw Error(
-        ErrorKind::kInvalid, "{} `{}`, only{:.500}",
-        &parent == &row ? "the rows have no column" : '`' + parent.name() + "` has no field", name,
-        others);
-  }
-  return *field;
-}
-
-Column FindInColumn(const pb::ParquetField& row, std::span<const std::string> path) {
-  const pb::ParquetField& field = FieldAt(row, path);
-  std::optional<Column::Type> type = KeyTypeOf(field);
-  if (field.type() == "float" || field.type() == "double") type = Column::FLOAT;
-  if (field.type() == "boolean") type = Column::BOOLEAN;
-  Column column;
-  column.set_type(Required(type, field, "a string, an integer, a float, a double or a boolean"));
-  AddParts(FieldAt(row, path.first(1)), field, {}, column);
-  return column;
-}
 
 pb::Field FindField(const pb::Format& format, std::string_view name) {
   pb::Field field;
   field.set_name(std::string(name));
   if (IsParquet(format)) {
-    *field.mutable_column() = FindColumn(ParseParquetHeader(format.header()), field.name());
+    *field.mutable_column() = FindColumn(ParseParquetHeader(format.header()), name);
   } else if (format.name() != "jsonl") {
     throw Error(ErrorKind::kInvalid,
                 "the column `{}` can be read only from the formats parquet and jsonl, and these "

@@ -10,20 +10,16 @@ struct Skipped {
   uint64_t members = 0;          // Of a tar, that are in no sample.
   uint64_t headers = 0;          // Of a CSV file, where they stand again, and of files of tokens.
   uint64_t remainder_bytes = 0;  // After the last whole record of each file.
-  uint64_t filtered_out = 0;     // Records that --where does not keep.
 
   Skipped& operator+=(const Skipped& more) {
     blank_lines += more.blank_lines;
     members += more.members;
     headers += more.headers;
     remainder_bytes += more.remainder_bytes;
-    filtered_out += more.filtered_out;
     return *this;
   }
 
-  [[nodiscard]] uint64_t total() const {
-    return blank_lines + members + headers + remainder_bytes + filtered_out;
-  }
+  [[nodiscard]] uint64_t total() const { return blank_lines + members + headers + remainder_bytes; }
 };
 
 }  // namespace eshuf

@@ -4,13 +4,11 @@
 #include <map>
 #include <set>
 
-#include "records/fields/expression.h"
 #include "records/files/in_parallel.h"
 #include "records/files/storage.h"
 #include "records/format/file_names.h"
 #include "records/format/format_names.h"
 #include "records/format/parquet_header.h"
-#include "records/format/selection.h"
 #include "records/format/set_names.h"
 #include "records/format/text/csv_header.h"
 #include "records/input/extent_reader.h"
@@ -183,13 +181,6 @@ void Settle(std::span<const std::string> paths, std::string_view format_name,
                 "--columns is for Parquet. Other records are kept as they are");
   }
   SettleFormat(format_name, written, inputs);
-  if (!options.selections.empty() && inputs.format.name() != "jsonl") {
-    throw Error(
-        ErrorKind::kInvalid,
-        "--where is for the formats parquet and jsonl, and these records have the format {}",
-        inputs.format.name());
-  }
-  inputs.format.mutable_selections()->Assign(options.selections.begin(), options.selections.end());
   if (inputs.format.name().starts_with("fixed:")) SettleTokenFiles(inputs);
   if (inputs.format.guessed() && MakeRecordFormat(inputs.format)->is_text()) {
     MarkFollowingParts(inputs);
@@ -250,27 +241,6 @@ std::optional<std::string> CommonName(const pb::Format& one, const pb::Format& o
 }
 
 }  // namespace
-
-ListingOptions Selecting(std::span<const std::string> columns, std::string_view where,
-                         ListingOptions options) {
-  constexpr std::string_view kAs = " as ";
-  std::map<std::string, std::string> sources;
-  for (const std::string& column : columns) {
-    const size_t as = column.rfind(kAs);
-    options.columns.push_back(as == std::string::npos ? column : column.substr(as + kAs.size()));
-    if (as != std::string::npos) sources[options.columns.back()] = column.substr(0, as);
-  }
-  if (where.empty() && sources.empty()) return options;
-  if (!where.empty()) ParseExpression(where);
-  pb::Selection& selection = options.selections.emplace_back();
-  selection.set_where(std::string(where));
-  for (const auto& [name, source] : sources) {
-    pb::Selection::Rename& rename = *selection.add_renames();
-    rename.set_name(name);
-    rename.set_source(source);
-  }
-  return options;
-}
 
 Inputs ListSources(std::span<const std::string> paths, std::string_view format_name,
                    const ListingOptions& options) {
@@ -351,18 +321,12 @@ pb::Format JoinFormats(const pb::Format& first, const pb::Format& second) {
 
 bool AreSameFormat(const pb::Format& one, const pb::Format& other) {
   if (!CommonName(one, other) || one.new_keys() != other.new_keys()) return false;
-  if (!HaveOneSelection(one, other)) return false;
   return one.header() == other.header() ||
          (IsParquet(one) &&
           ParquetHeaderIdentity(one.header()) == ParquetHeaderIdentity(other.header()));
 }
 
 void CheckFormat(const pb::Format& format) {
-  if (format.selections_size() > (IsParquet(format) || format.name() == "jsonl" ? 1 : 0)) {
-    throw Error(ErrorKind::kInvalid, "the format `{}` has too many filters", format.name());
-  }
-  if (const std::string& where = SelectionOf(format).where(); !where.empty())
-    ParseExpression(where);
   const pb::Format named = ParseFormatName(format.name());
   const bool tsv = format.name() == "lines" && format.extension() == "tsv";
   if (named.name() != format.name() || (named.extension() != format.extension() && !tsv) ||

@@ -36,8 +36,7 @@ struct Inputs {
 
 struct ListingOptions {
   RuleOptions rules{};
-  std::vector<std::string> columns{};       // Of Parquet, those to keep. All, if there are none.
-  std::vector<pb::Selection> selections{};  // None, one for all paths, or one for each.
+  std::vector<std::string> columns{};  // Of Parquet, those to keep. All, if there are none.
 
   // The rest keeps the listing within a command's memory.
   uint64_t bytes_max = UINT64_MAX;  // See FileListBytes.
@@ -52,10 +51,6 @@ struct ListingOptions {
       [](auto /*files*/, auto /*bytes*/) {};
 };
 
-// The options with what --columns and --where say. Throws kInvalid.
-ListingOptions Selecting(std::span<const std::string> columns, std::string_view where,
-                         ListingOptions options);
-
 // Expands folders and globs, and settles the format. `format_name` is --format, or empty.
 Inputs ListInputs(std::span<const std::string> paths, std::string_view format_name,
                   const ListingOptions& options = {});
@@ -69,7 +64,7 @@ void CountNamesakesWithinSources(Inputs& inputs,
                                  const std::set<const pb::InputFile*>& part_starts = {});
 
 // The format of `first` followed by `second`, for datasets and parts that are shuffled as one.
-// It has the selection of one of them. Throws kInvalid if they disagree in anything else.
+// Throws kInvalid if they disagree.
 pb::Format JoinFormats(const pb::Format& first, const pb::Format& second);
 
 // Whether equal records in these formats are the same data, for a load that is repeated.

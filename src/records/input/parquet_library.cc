@@ -8,14 +8,13 @@ void RequireArrow() { throw ArrowNeeded(); }
 pb::ParquetSchema ReadParquetSchema(const pb::InputFile& /*file*/,
                                     std::span<const std::string> /*folder_keys*/,
                                     std::span<const std::string> /*columns*/,
-                                    const pb::Selection& /*selection*/,
-                                    ParquetFindings* /*findings*/) {
+                                    uint64_t* /*last_joint*/) {
   throw ArrowNeeded();
 }
 
 void SettleSchema(pb::ParquetSchema& /*schema*/) { throw ArrowNeeded(); }
 
-std::unique_ptr<UnitReader> OpenParquetUnit(const pb::Format& /*format*/,
+std::unique_ptr<UnitReader> OpenParquetUnit(std::string_view /*header*/,
                                             const pb::InputUnit& /*unit*/,
                                             const ReadLimits& /*limits*/,
                                             std::span<char> /*buffer*/) {

@@ -27,26 +27,20 @@ class ArrowNeeded : public Error {
 // A command calls this before it does anything that must not be done twice.
 void RequireArrow();
 
-// What the rules about inputs need to know of one file.
-struct ParquetFindings {
-  uint64_t last_joint = 0;  // If several files were joined into this one, where the last begins.
-  std::vector<std::string> sources;  // What the file calls the `columns` that it has.
-};
-
 // Each of `folder_keys` that the file lacks becomes a column. If there are `columns`, only those
-// are kept, in their order. The selection's filter is checked against the file's columns.
+// are kept, in their order. If several files were joined into this one, `last_joint` is set to
+// where the last begins.
 pb::ParquetSchema ReadParquetSchema(const pb::InputFile& file,
                                     std::span<const std::string> folder_keys,
                                     std::span<const std::string> columns,
-                                    const pb::Selection& selection = {},
-                                    ParquetFindings* findings = nullptr);
+                                    uint64_t* last_joint = nullptr);
 
 // Puts the one file that shards are modelled on in the place of the schema's files.
 void SettleSchema(pb::ParquetSchema& schema);
 
 // As UnitReader::Open. An extent stands for the row groups that begin in that share of its file.
 // The pages that are being decoded count against `limits.decoder_bytes_max`.
-std::unique_ptr<UnitReader> OpenParquetUnit(const pb::Format& format, const pb::InputUnit& unit,
+std::unique_ptr<UnitReader> OpenParquetUnit(std::string_view header, const pb::InputUnit& unit,
                                             const ReadLimits& limits, std::span<char> buffer);
 
 // For people: a line for each column of the first row of this whole Parquet file.

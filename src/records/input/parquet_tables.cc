@@ -10,7 +10,6 @@
 #include "records/format/file_names.h"
 #include "records/format/format_names.h"
 #include "records/format/parquet_header.h"
-#include "records/format/selection.h"
 #include "records/input/extent_reader.h"
 #include "records/input/parquet_library.h"
 #include "records/input/partitions.h"
@@ -99,26 +98,22 @@ void ForgetZones(pb::ParquetField& field) {
   for (pb::ParquetField& child : *field.mutable_children()) ForgetZones(child);
 }
 
-pb::ParquetSchema SchemaOfAll(const Inputs& inputs, const Roots& roots,
+pb::ParquetSchema SchemaOfAll(std::span<const pb::InputFile> files, const Roots& roots,
                               std::span<const std::string> columns, size_t at_once,
-                              Evidence& evidence) {
-  std::span<const pb::InputFile> files = inputs.files;
+                              std::optional<Evidence::JoinedFile>& joined_file) {
   pb::ParquetSchema joined;
   joined.set_no_rows(true);
   std::string first;
   while (!files.empty()) {
     std::vector<pb::ParquetSchema> schemas(std::min(files.size(), kSchemasAtOnce));
-    std::vector<ParquetFindings> found(schemas.size());
-    InParallel(
-        schemas.size(), std::min(at_once, RequestsAtOnce(files.front().path())), [&](size_t i) {
-          schemas[i] = ReadParquetSchema(files[i], FolderKeys(files[i].path(), roots, columns),
-                                         columns, SelectionOf(inputs.format, files[i]), &found[i]);
-        });
+    std::vector<uint64_t> joints(schemas.size());
+    InParallel(schemas.size(), std::min(at_once, RequestsAtOnce(files.front().path())),
+               [&](size_t i) {
+                 schemas[i] = ReadParquetSchema(
+                     files[i], FolderKeys(files[i].path(), roots, columns), columns, &joints[i]);
+               });
     for (size_t i = 0; i < schemas.size(); ++i) {
-      if (found[i].last_joint > 0 && !evidence.joined_parquet) {
-        evidence.joined_parquet = {files[i].path(), found[i].last_joint};
-      }
-      evidence.source_columns.insert(found[i].sources.begin(), found[i].sources.end());
+      if (joints[i] > 0 && !joined_file) joined_file = {files[i].path(), joints[i]};
       if (joined.no_rows()) first = files[i].path();
       if (files[i].accepted() && !joined.no_rows()) ForgetZones(*schemas[i].mutable_row());
       try {
@@ -154,11 +149,10 @@ void SettleParquet(std::span<const std::string> paths, std::string_view format_n
   Inspect(Stage::kParquetListed, options.rules, evidence, inputs);
   LeaveOutCompanions(inputs);
   inputs.format = ParseFormatName(kParquetName);
-  inputs.format.mutable_selections()->Assign(options.selections.begin(), options.selections.end());
   Inspect(Stage::kFormatKnown, options.rules, evidence, inputs);
   const size_t at_once = options.footers_at_once(inputs.files);
-  inputs.format.set_header(
-      ParquetHeaderOf(SchemaOfAll(inputs, Roots(paths), options.columns, at_once, evidence)));
+  inputs.format.set_header(ParquetHeaderOf(
+      SchemaOfAll(inputs.files, Roots(paths), options.columns, at_once, evidence.joined_parquet)));
   Inspect(Stage::kFootersRead, options.rules, evidence, inputs);
 }
 

@@ -19,13 +19,12 @@
 namespace eshuf {
 namespace {
 
-Inputs ListOwnFiles(const Recipe& recipe, std::string_view format_name, ListingOptions options) {
-  const std::vector<pb::Selection> of_sources = std::exchange(options.selections, {});
+Inputs ListOwnFiles(const Recipe& recipe, std::string_view format_name,
+                    const ListingOptions& options) {
   std::vector<std::string> paths;
   std::vector<int> sources;  // Of each path.
   for (int source = 0; const std::vector<std::string>& files : recipe.files) {
     paths.insert(paths.end(), files.begin(), files.end());
-    if (!of_sources.empty()) options.selections.resize(paths.size(), of_sources.at(source));
     sources.resize(paths.size(), source++);
   }
   InParallel(paths.size(), paths.empty() ? 1 : RequestsAtOnce(paths.front()), [&](size_t index) {
@@ -38,21 +37,7 @@ Inputs ListOwnFiles(const Recipe& recipe, std::string_view format_name, ListingO
   });
   Inputs inputs = ListSources(paths, format_name, options);
   for (pb::InputFile& file : inputs.files) file.set_source(sources[file.source()]);
-  inputs.format.mutable_selections()->Assign(of_sources.begin(), of_sources.end());
   return inputs;
-}
-
-// None, or one for each source. What the options say replaces what the recipe says.
-std::vector<pb::Selection> SelectionsOf(const Recipe& recipe, const ListingOptions& options) {
-  const pb::Selection given = options.selections.empty() ? pb::Selection() : options.selections[0];
-  std::vector<pb::Selection> selections = recipe.selections;
-  for (pb::Selection& selection : selections) {
-    if (!given.where().empty()) selection.set_where(given.where());
-    if (!options.columns.empty()) *selection.mutable_renames() = given.renames();
-  }
-  const auto is_empty = [](const pb::Selection& each) { return each.ByteSizeLong() == 0; };
-  if (std::ranges::all_of(selections, is_empty)) selections.clear();
-  return selections;
 }
 
 // Where the files have moved, a source's are told apart by their order.
@@ -149,7 +134,6 @@ void RequireFormat(const pb::Format& format, const Recipe& recipe) {
 Inputs ListForRecipe(const Recipe& recipe, std::span<const std::string> paths,
                      std::string_view format_name, ListingOptions options) {
   options.rules.mode = RuleOptions::Mode::kOff;
-  options.selections = SelectionsOf(recipe, options);
   if (options.columns.empty()) options.columns = recipe.columns;
   std::string name(format_name.empty() ? recipe.read_as : format_name);
   if (name == kParquetName) name += kUnchecked;  // Its schemas are checked as it is listed.

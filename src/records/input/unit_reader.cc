@@ -128,21 +128,15 @@ Error Changed(const pb::Extent& extent) {
 }
 
 // Bytes that will be dropped need room until they are. When too little is left for them, the
-// last records take a detour. It grows only as far as a line needs that a filter drops.
-void RereadTail(const pb::Format& format, pb::Extent tail, std::span<char>& bytes,
+// last records take a detour.
+void RereadTail(const pb::Format& format, const pb::Extent& tail, std::span<char>& bytes,
                 std::span<uint32_t>& sizes) {
-  for (uint64_t spare = kWindowSpareBytes;; spare *= 2) {
-    const uint64_t whole = tail.end() - tail.begin() + 1;
-    std::string detour(std::min(whole, bytes.size() + spare), '\0');
-    std::span<char> unused = detour;
-    const uint64_t stop = RereadInto(format, tail, unused, sizes);
-    const size_t count = detour.size() - unused.size();
-    if (count > bytes.size()) throw Changed(tail);
-    bytes = bytes.subspan(detour.copy(bytes.data(), count));
-    if (stop == tail.end()) return;
-    if (detour.size() == whole || sizes.empty()) throw Changed(tail);
-    tail.set_begin(stop);
-  }
+  std::string detour(tail.end() - tail.begin() + 1, '\0');
+  std::span<char> unused = detour;
+  const bool whole = RereadInto(format, tail, unused, sizes) == tail.end();
+  const size_t count = detour.size() - unused.size();
+  if (!whole || count > bytes.size()) throw Changed(tail);
+  bytes = bytes.subspan(detour.copy(bytes.data(), count));
 }
 
 }  // namespace
@@ -161,7 +155,7 @@ std::unique_ptr<UnitReader> OpenUnit(const pb::Format& format, const pb::InputUn
 
 std::unique_ptr<UnitReader> UnitReader::Open(const pb::Format& format, const pb::InputUnit& unit,
                                              const ReadLimits& limits, std::span<char> buffer) {
-  if (IsParquet(format)) return OpenParquetUnit(format, unit, limits, buffer);
+  if (IsParquet(format)) return OpenParquetUnit(format.header(), unit, limits, buffer);
   return OpenUnit(format, unit, limits, buffer, ExtentReader::Bounds::kPlanned, Compression::kNone);
 }
 

@@ -17,28 +17,10 @@ using Texts = std::vector<std::string>;
 // Readers of version 1 would take a holdout by a key column for one by position.
 constexpr uint64_t kFirstVersion = 1;
 constexpr uint64_t kKeyColumnVersion = 2;
-// Readers of version 2 would ignore a filter or a rename.
-constexpr uint64_t kSelectionVersion = 3;
-
-pb::Selection SelectionIn(const Json& source) {
-  pb::Selection selection;
-  selection.set_where(source.value("where", ""));
-  for (const auto& [name, old] : source.value("renames", std::map<std::string, std::string>())) {
-    pb::Selection::Rename& rename = *selection.add_renames();
-    rename.set_name(name);
-    rename.set_source(old);
-  }
-  return selection;
-}
-
-void AddSelection(const pb::Selection& selection, Json& source) {
-  if (!selection.where().empty()) source["where"] = selection.where();
-  for (const auto& rename : selection.renames()) source["renames"][rename.name()] = rename.source();
-}
 
 Recipe ParseFields(const Json& json) {
   const uint64_t version = CountAt(json, "eshuf_recipe");
-  if (version < kFirstVersion || version > kSelectionVersion) {
+  if (version < kFirstVersion || version > kKeyColumnVersion) {
     throw Error(ErrorKind::kInvalid, "its version needs a newer eshuf");
   }
   Recipe recipe{.seed = json.at("seed"),
@@ -68,7 +50,6 @@ Recipe ParseFields(const Json& json) {
     mixed.set_name(source.at("name").get<std::string>());
     mixed.set_fingerprint(DigestIn(source));
     recipe.files.push_back(source.value("files", Texts()));
-    recipe.selections.push_back(SelectionIn(source));
   }
   for (const Json& listed : json.value("earlier_names", Json::array())) {
     pb::Mixture::EarlierName& earlier = *recipe.mix.add_earlier_names();
@@ -102,10 +83,6 @@ Json RecipeJson(const Recipe& recipe) {
                                {"records", source.records()},
                                {"digest", fmt::format("{:016x}", source.fingerprint())}});
     if (index < recipe.files.size()) json["sources"].back()["files"] = recipe.files[index++];
-  }
-  for (size_t index = 0; const pb::Selection& selection : recipe.selections) {
-    AddSelection(selection, json["sources"].at(index++));
-    if (selection.ByteSizeLong() > 0) json["eshuf_recipe"] = kSelectionVersion;
   }
   for (const pb::Mixture::EarlierName& earlier : recipe.mix.earlier_names()) {
     json["earlier_names"].push_back(

@@ -8,7 +8,6 @@
 #include <string>
 #include <vector>
 
-#include "records/fields/field.pb.h"
 #include "records/order/mixture.pb.h"
 
 namespace eshuf {
@@ -28,7 +27,6 @@ struct Recipe {
   std::vector<std::vector<std::string>> files{};  // Of each source.
   std::string read_as{};                          // A value of --format.
   std::vector<std::string> columns{};
-  std::vector<pb::Selection> selections{};  // Of each source.
   std::set<std::string> skip_headers{};  // Files that are read so, though `read_as` keeps headers.
   std::set<std::string> part_starts{};   // With new keys: the first file of each later part.
   std::set<std::string> keep_remainders{};  // Files that are read so, though `read_as` drops them.

@@ -94,9 +94,7 @@ void ReadParquetShard(std::string_view header, const pb::InputFile& file, const 
   const Pages buffer(limits.BufferBytes());
   pb::InputUnit unit;
   *unit.add_extents() = MakeExtent(file, 0, file.size());
-  pb::Format format;
-  format.set_header(std::string(header));
-  const std::unique_ptr<UnitReader> reader = OpenParquetUnit(format, unit, limits, buffer.bytes());
+  const std::unique_ptr<UnitReader> reader = OpenParquetUnit(header, unit, limits, buffer.bytes());
   ShardEntry found;
   while (const std::optional<RecordBatch> batch = reader->Next()) {
     found.records += batch->sizes.size();

@@ -62,8 +62,6 @@ struct PartLoad {
     counts.set_remainder_bytes_skipped(counts.remainder_bytes_skipped() -
                                        before.remainder_bytes_skipped() +
                                        now.remainder_bytes_skipped());
-    counts.set_records_filtered_out(counts.records_filtered_out() - before.records_filtered_out() +
-                                    now.records_filtered_out());
     if (on_progress) on_progress(counts.file_bytes_read());
   }
 

@@ -13,7 +13,6 @@
 #include "cluster/coordinator/heal/report.h"
 #include "cluster/coordinator/restore/revocations.h"
 #include "cluster/protocol/ids.h"
-#include "records/format/selection.h"
 #include "records/format/tokens.h"
 
 namespace eshuf {
@@ -45,9 +44,6 @@ Task<nlohmann::json> Describe(Datasets& datasets, const Principal& caller,
                  {"files", contents.files()},
                  {"in_place", contents.in_place()},
                  {"cache", contents.cached()}});
-    if (const std::string& where = SelectionOf(contents.format()).where(); !where.empty()) {
-      json["where"] = where;
-    }
     if (const uint64_t token_bytes = TokenBytesOf(contents.format()); token_bytes > 0) {
       json["tokens"] = contents.bytes() / token_bytes;
     }

@@ -16,7 +16,6 @@ namespace eshuf {
 pb::Format JoinedFormat(const ShuffleSpec& spec) {
   pb::Format format = spec.datasets.at(0)->rest().format();
   for (const auto& dataset : spec.datasets) format = JoinFormats(format, dataset->rest().format());
-  format.clear_selections();
   return format;
 }
 

@@ -9,7 +9,6 @@
 #include "cluster/coordinator/holdings/search.h"
 #include "cluster/protocol/coding.h"
 #include "cluster/protocol/digests.h"
-#include "records/format/selection.h"
 #include "records/format/tokens.h"
 #include "records/input/input.h"
 #include "records/input/recipe_inputs.h"
@@ -114,7 +113,6 @@ Task<Recipe> RecipeOf(CoordinatorContext& coordinator, const pb::JobRecord& job)
     const auto document = co_await OrUnavailable(FindDocument(coordinator, dataset));
     const pb::Format& own = document->rest().format();
     format = recipe.files.empty() ? own : JoinFormats(format, own);
-    recipe.selections.push_back(SelectionOf(own));
     const DropsByRecord drops = co_await DropsOf(coordinator, dataset, document->rest());
     drops_remainder |= std::ranges::count(std::views::values(drops), true) > 0;
     header_rows = std::max(header_rows, AddFiles(document->rest(), recipe, drops));

@@ -84,7 +84,6 @@ class HelpedReader final : public UnitReader {
       throw Error(static_cast<ErrorKind>(told.failure_kind()), "{}", told.failure());
     }
     file_bytes_read_ = told.file_bytes_read();
-    skipped_.filtered_out = told.records_filtered_out();
     *has_ended_ = told.origins().empty();
     if (*has_ended_) return std::nullopt;
     RecordBatch batch;
@@ -100,7 +99,7 @@ class HelpedReader final : public UnitReader {
     return batch;
   }
 
-  [[nodiscard]] Skipped skipped() const override { return skipped_; }
+  [[nodiscard]] Skipped skipped() const override { return {}; }
   [[nodiscard]] uint64_t file_bytes_read() const override { return file_bytes_read_; }
 
  private:
@@ -116,7 +115,6 @@ class HelpedReader final : public UnitReader {
   int socket_;
   bool* has_ended_;
   uint64_t file_bytes_read_ = 0;
-  Skipped skipped_;
 };
 
 ReadLimits LimitsOf(const pb::RowsWanted& wanted) {
@@ -139,7 +137,6 @@ pb::RowsBatch SendRows(const pb::RowsWanted& wanted, std::span<char> buffer,
     RequireWorker(ReceiveTurn(STDIN_FILENO));
     pb::RowsBatch told;
     told.set_file_bytes_read(reader->file_bytes_read());
-    told.set_records_filtered_out(reader->skipped().filtered_out);
     if (!batch) return told;
     told.set_bytes(batch->bytes.size());
     for (const RecordBatch::Origin& origin : batch->origins) {

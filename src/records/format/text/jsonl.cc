@@ -6,11 +6,8 @@
 #include <algorithm>
 #include <array>
 
-#include "records/fields/filter.h"
-#include "records/fields/short_strings.h"
 #include "records/format/file_names.h"
 #include "records/format/record_format.h"
-#include "records/format/selection.h"
 #include "records/format/text/text_checks.h"
 #include "records/format/text/text_records.h"
 
@@ -35,6 +32,17 @@ enum class Encoding : uint8_t { kLikeUtf8, kShiftJis, kGbk };
 bool BeginsPair(unsigned char byte, Encoding encoding) {
   const bool kana = encoding == Encoding::kShiftJis && byte >= 0xa0 && byte < 0xe0;
   return encoding != Encoding::kLikeUtf8 && byte > 0x80 && !kana;
+}
+
+// Where the quote is that ends the string which `text` is within at `from`, or else the text's
+// size.
+size_t ClosingQuote(std::string_view text, size_t from) {
+  for (size_t quote = 0; (quote = text.find('"', from)) != std::string::npos; from = quote + 1) {
+    const std::string_view before = text.substr(from, quote - from);
+    const size_t backslashes = before.size() - (before.find_last_not_of('\\') + 1);
+    if (backslashes % 2 == 0) return quote;
+  }
+  return text.size();
 }
 
 std::optional<size_t> ValueSize(std::string_view text, Encoding encoding) {
@@ -106,13 +114,10 @@ bool IsScalar(std::string_view value) {
 
 class JsonlCutter final : public SiftingCutter {
  public:
-  JsonlCutter(const pb::InputFile& file, std::string_view where)
+  explicit JsonlCutter(const pb::InputFile& file)
       : SiftingCutter(file, ""),
         named_json_(DecodedName(GivenPath(file)).ends_with(".json")),
-        follows_part_(file.follows_part()) {
-    if (where.empty()) return;
-    fields_ = JsonFieldsReader::Make(filter_.emplace(where).fields());
-  }
+        follows_part_(file.follows_part()) {}
 
   // Refuses one JSON document, which would be torn apart or be a single record.
   std::optional<Preamble> ReadPreamble(std::string_view head, bool at_end) override {
@@ -160,7 +165,6 @@ class JsonlCutter final : public SiftingCutter {
           CheckLine(line, text_offset + begin, strings.doubts != 0);
         begin = at + place + 1;
       }
-      if (filter_) return TakeKeptLines(*filter_, window, {places, chunk_offset});
       TakeRecordLines(window, {places, chunk_offset});
     });
   }
@@ -172,29 +176,6 @@ class JsonlCutter final : public SiftingCutter {
   }
 
  private:
-  void TakeKeptLines(const Filter& filter, Window& window, RecordEnds ends) {
-    for (const uint32_t place : ends.places) {
-      if (!window.wants_record()) return;
-      const std::string_view line =
-          window.pending().substr(0, ends.chunk_offset + place + 1 - window.offset());
-      const bool blank = Trimmed(line).empty();
-      if (!blank && Keeps(filter, line, window.offset())) {
-        window.TakeRecord(line.size());
-        continue;
-      }
-      ++(blank ? mutable_skipped().blank_lines : mutable_skipped().filtered_out);
-      window.Drop(line.size());
-    }
-  }
-
-  bool Keeps(const Filter& filter, std::string_view line, uint64_t offset) {
-    try {
-      return filter.Keeps(fields_->Read(line, filter.text_bytes(), filter.sinks()));
-    } catch (const Error& error) {
-      Refuse(offset, "{}", error.what());
-    }
-  }
-
   // A whole line with only blanks after it waits until it is known whether it is the file's last.
   size_t BytesToCut(const Window& window) {
     const std::string_view text = window.pending();
@@ -251,28 +232,21 @@ class JsonlCutter final : public SiftingCutter {
   bool follows_part_;
   bool may_be_document_ = false;
   uint64_t last_line_offset_ = Window::kNoStop;
-  std::optional<Filter> filter_;
-  std::unique_ptr<JsonFieldsReader> fields_;  // Those of the filter.
 };
 
 class JsonlFormat final : public RecordFormat {
  public:
-  explicit JsonlFormat(pb::Format format) : format_(std::move(format)) {}
-
   [[nodiscard]] bool is_text() const override { return true; }
   [[nodiscard]] std::string_view terminator() const override { return "\n"; }
   [[nodiscard]] std::unique_ptr<Cutter> MakeCutter(const pb::InputFile& file) const override {
-    return std::make_unique<JsonlCutter>(file, SelectionOf(format_, file).where());
+    return std::make_unique<JsonlCutter>(file);
   }
-
- private:
-  pb::Format format_;
 };
 
 }  // namespace
 
-std::unique_ptr<RecordFormat> MakeJsonlFormat(const pb::Format& format) {
-  return std::make_unique<JsonlFormat>(format);
+std::unique_ptr<RecordFormat> MakeJsonlFormat(const pb::Format& /*format*/) {
+  return std::make_unique<JsonlFormat>();
 }
 
 }  // namespace eshuf

@@ -33,7 +33,6 @@ void CheckCommits(const Evidence& evidence);
 void CheckLoggedTables(const Evidence& evidence);
 void CheckLance(const Evidence& evidence);
 void CheckJoinedParquet(const Evidence& evidence);
-void CheckRenames(const Evidence& evidence);
 
 // partitioned_tables.cc
 void CheckOnePartitioning(const Evidence& evidence);

@@ -3,7 +3,6 @@
 
 #include <cstdint>
 #include <optional>
-#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -36,7 +35,6 @@ struct Evidence {
   const Inputs* inputs = nullptr;
   std::span<const pb::InputFile* const> files{};  // All, or for a rule about sets those of one.
   std::optional<JoinedFile> joined_parquet{};
-  std::set<std::string> source_columns{};  // Those from which some file gives one of `columns`.
 };
 
 // A rule's check throws this, with the cause and the way out. The rule's name is added to it.

@@ -53,7 +53,6 @@ constexpr std::array kRules = std::to_array<Rule>({
     {"common-first-row", Stage::kFormatKnown, Scope::kAll, CheckCommonFirstRow,
      "If it is a record"},
     {"joined-parquet", Stage::kFootersRead, Scope::kAll, CheckJoinedParquet, "If it is one file"},
-    {"unused-rename", Stage::kFootersRead, Scope::kAll, CheckRenames, "To read that column"},
     {"lost-partitions", Stage::kFootersRead, Scope::kAll, CheckPartitionsAboveParquet,
      "To go without it"},
     {"lost-partitions", Stage::kPartListed, Scope::kAll, CheckPartitionsOfPart, "To go without it"},

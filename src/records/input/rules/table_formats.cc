@@ -9,7 +9,6 @@
 #include "records/files/storage.h"
 #include "records/format/file_names.h"
 #include "records/format/format_names.h"
-#include "records/format/selection.h"
 #include "records/input/partitions.h"
 #include "records/input/rules/checks.h"
 
@@ -95,15 +94,6 @@ void CheckJoinedParquet(const Evidence& evidence) {
       "last, which begins at byte {}. The other rows would be lost. Give each batch a file of its "
       "own, or cut this one where each `PAR1PAR1` has its middle",
       evidence.joined_parquet->path, evidence.joined_parquet->last_offset);
-}
-
-void CheckRenames(const Evidence& evidence) {
-  for (const pb::Selection::Rename& rename : SelectionOf(evidence.inputs->format).renames()) {
-    const std::set<std::string>& read = evidence.source_columns;
-    if (read.contains(rename.source()) || !read.contains(rename.name())) continue;
-    throw BrokenRule("no file has the column `{}`, so each would give its own `{}` instead",
-                     rename.source(), rename.name());
-  }
 }
 
 }  // namespace eshuf

@@ -10,7 +10,6 @@
 #include "cluster/coordinator/replicas/survey.h"
 #include "cluster/protocol/load_blocks.h"
 #include "cluster/protocol/worker_state.h"
-#include "records/format/selection.h"
 #include "records/input/input.h"
 #include "runtime/base/bytes.h"
 
@@ -91,7 +90,6 @@ void PartJoiner::Add(const pb::PartRecord& part, const PackedDataset& piece) {
   if (part.contents().records() > 0) note(part.contents().fingerprint(), "the same records");
 
   if (!rest_.has_format()) *rest_.mutable_format() = rest.format();
-  RequireOneSelection(rest_.format(), rest.format());
   *rest_.mutable_format() = JoinFormats(rest_.format(), rest.format());
   rest_.mutable_files()->MergeFrom(rest.files());
   rest_.mutable_keys()->MergeFrom(rest.keys());

@@ -22,7 +22,6 @@
 #include "cluster/protocol/digests.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_blocks.h"
-#include "records/format/selection.h"
 #include "records/input/input.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/error_codes.h"
@@ -127,7 +126,6 @@ Task<> RequireJoinable(Datasets& datasets, const StoredDataset& upload, uint32_t
                 "part {} was added {} --cache, and all parts must agree on that", one->index(),
                 one->contents().cached() ? "with" : "without");
   }
-  if (one->index() != index) RequireOneSelection(one->contents().format(), summary.format());
   std::vector<pb::PartRecord> others = {*one};
   pb::Format format = summary.format();
   if (upload->parts() <= kPartsComparedMax ||

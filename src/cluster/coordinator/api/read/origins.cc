@@ -6,7 +6,6 @@
 #include "cluster/coordinator/api/read/services.h"
 #include "cluster/coordinator/jobs/recipes.h"
 #include "cluster/reader/numbers.h"
-#include "records/format/selection.h"
 #include "records/order/mixture.h"
 #include "records/order/shards.h"
 
@@ -31,7 +30,6 @@ class Origins {
     uint64_t records = 0;
     for (int dataset = 0; const auto& document : datasets) {
       dataset_firsts_.push_back(records);
-      filters_.emplace_back(SelectionOf(document->rest().format()).where());
       for (const pb::DatasetFile& file : document->rest().files()) {
         files_.push_back({.end = records += file.records(), .dataset = dataset, .file = &file});
       }
@@ -62,7 +60,6 @@ class Origins {
                    {"record_in_dataset", record - dataset_firsts_[found->dataset]},
                    {"file", found->file->path()},
                    {"record_in_file", record - (found->end - found->file->records())}});
-    if (!filters_[found->dataset].empty()) origin["where"] = filters_[found->dataset];
     if (const uint64_t token_bytes = job_->token_bytes(); token_bytes > 0) {
       origin.update({{"first_token", row.byte / token_bytes}, {"tokens", row.size / token_bytes}});
     }
@@ -80,7 +77,6 @@ class Origins {
   const EpochLayout* layout_;
   std::vector<uint64_t> first_numbers_;
   std::vector<uint64_t> dataset_firsts_;
-  std::vector<std::string_view> filters_;  // Of each dataset.
   std::vector<File> files_;
 };
 
