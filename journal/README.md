@@ -126,7 +126,7 @@ To understand the design, read the first entry of each group, in this order.
 | [one-set](one-set.md) | Each guess at what a shell had expanded had a hole. One rule on the list of files replaced them. |
 | [tar](tar.md) | A record is the archive's own bytes, which libarchive does not give. |
 | [parquet](parquet.md) | Arrow cannot live in a small worker, so rows travel as plain records. |
-| [parquet-by-workers](parquet-by-workers.md) | A helper process only encodes, so an export of Parquet is a usual one. |
+| [parquet-by-workers](parquet-by-workers.md) | Not in the product. A helper process only encodes, so an export of Parquet is a usual one. |
 | [many-columns](many-columns.md) | Wide tables are read and written column by column, with the same bytes. |
 | [parquet-schemas](parquet-schemas.md) | A row's bytes depend on its values, and not on its file's schema. |
 | [token-documents](token-documents.md) | An epoch of token documents is already one stream to cut into sequences. |

@@ -1,5 +1,7 @@
 # Workers write Parquet
 
+**Workers do not write Parquet in the product.** To have that, revert the commit "Take out Parquet exports by workers". Rows that workers read still go through shared memory.
+
 ## The problem
 
 The client made every shard of Parquet. So `shuffle --cluster` read on all machines and wrote through one link and one machine's cores, however large the cluster was.

@@ -1,4 +1,4 @@
-"""Workers that have the memory read and write Parquet themselves."""
+"""Workers that have the memory read Parquet themselves, so it can be cached."""
 
 import contextlib
 import os
@@ -9,7 +9,7 @@ from pathlib import Path
 
 from tables import SEED, files_of, needs_arrow, of_every_type, pa, write
 
-from harness import BINARY, Team, flip_a_bit, logged, wait_until
+from harness import BINARY, Team, wait_until
 
 pytestmark = needs_arrow
 ORDER = ("--seed", SEED, "--shards", 2)
@@ -99,62 +99,7 @@ def test_a_cache_is_refused_by_workers_that_are_small_or_lack_arrow(
     (tmp_path / "eshuf").unlink()
 
 
-def test_workers_write_and_mend_the_files_of_one_machine(start_cluster, tmp_path):
-    cluster = start_cluster(workers=2, memory="1GB")
-    file = write(tmp_path / "a.parquet", of_every_type(500))
-    cluster.run("dataset", "add", "data", file)
-    for shards, flags in ((3, []), (40, ["--compress=zstd"])):
-        order = ["--seed", SEED, "--shards", shards]
-        out, local = tmp_path / f"out-{shards}", tmp_path / f"local-{shards}"
-        cluster.run("shuffle", file, "-o", local, *order, *flags)
-        export = ("export", cluster.shuffle("data", *order), out, *flags)
-        cluster.run(*export, "--part=0/2")
-        flip_a_bit(out / "shard-00002.parquet")
-        cluster.run(*export, "--by-workers")
-        assert files_of(out) == files_of(local)
-        sound = (out / "shard-00002.parquet").stat()
-        flip_a_bit(out / "shard-00001.parquet")
-        cluster.run(*export, "--by-workers")
-        assert files_of(out) == files_of(local)
-        assert (out / "shard-00002.parquet").stat().st_ino == sound.st_ino
-
-
-def test_one_command_has_workers_write_even_the_largest_rows(start_cluster, tmp_path):
-    cluster = start_cluster(workers=1, memory="1GB")
-    draw = random.Random(1)
-    values = [draw.randbytes(30_000_000 if row == 5 else 1000) for row in range(100)]
-    file = write(tmp_path / "a.parquet", {"v": pa.array(values)}, row_group_size=1)
-    cluster.run("shuffle", file, "-o", tmp_path / "out", "--cluster", *ORDER)
-    assert logged(cluster.folder, "export_ended")
-    cluster.run("shuffle", file, "-o", tmp_path / "local", "--memory=2GB", *ORDER)
-    assert files_of(tmp_path / "out") == files_of(tmp_path / "local")
-    shutil.rmtree(tmp_path)
-
-
-def test_a_writer_that_dies_costs_no_export_and_none_is_left_afterwards(start_cluster, tmp_path):
-    cluster = start_cluster(workers=1, memory="1GB")
-    (worker,) = cluster.workers
-    file = write(tmp_path / "a.parquet", of_every_type(500))
-    cluster.run("dataset", "add", "data", file)
-    job = cluster.shuffle("data", *ORDER)
-
-    def export_while_a_writer_is_killed(out):
-        export = cluster.start("export", job, out, "--by-workers")
-        while export.poll() is None and not (writers := helpers_of(worker)):
-            pass
-        if export.poll() is None:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(writers[0], signal.SIGKILL)
-        assert export.wait() == 0, export.stderr.read()
-        return logged(cluster.folder, "export_helper_failed")
-
-    out = next(filter(export_while_a_writer_is_killed, (tmp_path / f"{n}" for n in range(20))))
-    wait_until(lambda: not helpers_of(worker), "the writers have ended")
-    cluster.run("shuffle", file, "-o", tmp_path / "local", *ORDER)
-    assert files_of(out) == files_of(tmp_path / "local")
-
-
-def test_a_paused_helper_holds_up_no_load_and_no_export(start_cluster, tmp_path):
+def test_a_paused_helper_holds_up_no_load(start_cluster, tmp_path):
     cluster = start_cluster(workers=1, memory="1GB")
     (worker,) = cluster.workers
     file = write(tmp_path / "a.parquet", of_every_type(500))
@@ -180,20 +125,8 @@ def test_a_paused_helper_holds_up_no_load_and_no_export(start_cluster, tmp_path)
     def load(name):
         return run_while_helpers_are_paused("dataset", "add", name, file, "--cache")
 
-    def export(out):
-        return run_while_helpers_are_paused("export", job, out, "--by-workers")
-
     job = cluster.shuffle(next(filter(load, (f"data-{n}" for n in range(20)))), *ORDER)
     wait_until(lambda: not helpers_of(worker), "the readers have ended")
-    out = next(filter(export, (tmp_path / f"{n}" for n in range(20))))
+    cluster.run("get", job, "-o", tmp_path / "got")
     cluster.run("shuffle", file, "-o", tmp_path / "local", *ORDER)
-    assert files_of(out) == files_of(tmp_path / "local")
-
-
-def test_workers_refuse_to_write_joined_schemas(cluster, name, tmp_path):
-    for suffix, values in ("a", [1]), ("b", [None]):
-        file = write(tmp_path / f"{suffix}.parquet", {"v": values})
-        cluster.run("dataset", "add", name + suffix, file)
-    job = cluster.shuffle(name + "b", name + "a", *ORDER)
-    assert "without --by-workers" in cluster.fail("export", job, tmp_path / "out", "--by-workers")
-    assert not (tmp_path / "out").exists()
+    assert files_of(tmp_path / "got") == files_of(tmp_path / "local")

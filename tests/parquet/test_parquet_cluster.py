@@ -103,11 +103,10 @@ def test_a_job_is_verified_audited_and_located(cluster, loaded):
         assert read([origin["file"]])[origin["record_in_file"] :][:1] == row.drop_columns("part")
 
 
-def test_what_workers_would_have_to_do_is_refused(cluster, loaded, name, tmp_path):
-    answer = cluster.request("GET", f"/v1/jobs/{loaded.job}/shards/shard-00000.parquet")
-    assert (answer.status, "eshuf get" in json.loads(answer.body)["error"]) == (400, True)
-    export = ("export", loaded.job, tmp_path / "out", "--by-workers")
-    assert "only with a --memory of 1" in cluster.fail(*export)
+def test_what_workers_would_have_to_do_is_refused(cluster, loaded, name):
+    for method, what in ("GET", "shards/shard-00000.parquet"), ("POST", "export"):
+        answer = cluster.request(method, f"/v1/jobs/{loaded.job}/{what}", {"path": "/none"})
+        assert (answer.status, "eshuf get" in json.loads(answer.body)["error"]) == (400, True)
     assert "eshuf get" in cluster.fail("urls", loaded.job)
     assert "--in-place" in cluster.fail("dataset", "add", name, loaded.source, "--in-place")
 

@@ -10,4 +10,4 @@ worker paused instead ended after 5 s.
 **Fix.** A thread of the worker waits for changes of the helper's state, and resumes it when it has been stopped. A time limit would have had to tell a paused helper from a slow one.
 Killing it would cost its work each time that a batch system suspends all of a node's processes.
 
-**Test.** `test_a_paused_helper_holds_up_no_load_and_no_export` in `tests/parquet/`.
+**Test.** `test_a_paused_helper_holds_up_no_load` in `tests/parquet/`.

@@ -121,7 +121,10 @@ class ClusterShuffle {
       LoadWhereItFits();
       const Json job = RunJob();
       bar_->BeginStep(kJobEnd, 1);
-      Export(job);
+      ExportJob(
+          cluster_,
+          {.job = job.at("job"), .format = format_.name(), .path = path_, .zstd = options_.zstd},
+          *bar_);
       NoteResult(job);
     } catch (const Error& error) {
       CleanUpAfter(error);
@@ -324,18 +327,6 @@ class ClusterShuffle {
     }
     CheckNotAborted(job);
     return job;
-  }
-
-  // Workers that have read the Parquet have Arrow, and the memory for its rows.
-  void Export(const Json& job) {
-    const auto is_stored = [](const Source& source) { return source.dataset.ends_with(kStored); };
-    ExportJob(cluster_,
-              {.job = job.at("job"),
-               .format = format_.name(),
-               .path = path_,
-               .zstd = options_.zstd,
-               .parquet_by_workers = std::ranges::none_of(sources_, is_stored)},
-              *bar_);
   }
 
   void NoteResult(const Json& job) {

@@ -38,7 +38,6 @@ struct ReadArguments {
   std::optional<std::string> shard;
   RangeArguments range;
   std::optional<std::string> part;
-  bool by_workers = false;
   uint32_t seconds = 24 * 3600;
   uint32_t patience_seconds = OutageTolerated() / 1s;
   bool as_exclusions = false;
@@ -134,8 +133,7 @@ void Export(const ReadArguments& arguments) {
       .format = manifest.format,
       .path = path,
       .zstd = !arguments.compress.empty(),
-      .part = arguments.part ? std::optional(ParsePart(*arguments.part)) : std::nullopt,
-      .parquet_by_workers = arguments.by_workers};
+      .part = arguments.part ? std::optional(ParsePart(*arguments.part)) : std::nullopt};
   bool finished = false;
   {
     ProgressBar bar;
@@ -258,8 +256,6 @@ void AddReadCommands(CLI::App& app) {
       ->add_option("--part", arguments->part,
                    "For Parquet, which this machine writes: only its share, if N machines do")
       ->type_name("I/N");
-  write->add_flag("--by-workers", arguments->by_workers, "Have the workers write Parquet too")
-      ->excludes("--part");
 
   for (CLI::App* const command : {get, write}) {
     command->add_option("--compress", arguments->compress, "Compress the shards")

@@ -140,8 +140,7 @@ std::string ExportPath(const std::string& folder) {
 }
 
 bool ExportJob(Connection& cluster, const ExportOptions& options, ProgressBar& bar) {
-  if (options.format == kParquetName && !options.parquet_by_workers)
-    return ExportFromHere(cluster, options, bar);
+  if (options.format == kParquetName) return ExportFromHere(cluster, options, bar);
   ExportByWorkers(cluster, options, bar);
   return true;
 }

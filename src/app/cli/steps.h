@@ -36,7 +36,6 @@ struct ExportOptions {
   std::string path;    // From ExportPath.
   bool zstd = false;
   std::optional<Part> part{};
-  bool parquet_by_workers = false;  // Or else by this process.
 };
 
 // Returns whether the folder is finished, which it is unless other parts are still to come.

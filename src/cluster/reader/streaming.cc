@@ -9,6 +9,7 @@
 #include "cluster/reader/timing.h"
 #include "records/format/manifest.h"
 #include "records/order/shards.h"
+#include "records/output/shard_writer.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/memory.h"
 #include "runtime/base/signal.h"
@@ -201,17 +202,15 @@ Task<> StreamRecords(EpochReader& reader, uint64_t begin, uint64_t end, Lanes la
                                                      : &Pipeline::StepOfRecords<Rows::kUnwanted>);
 }
 
-Task<> CopyShard(EpochReader& reader, const pb::ShardTarget& target, Lanes lanes,
+Task<> CopyShard(EpochReader& reader, const pb::ShardTarget& target, unsigned threads, Lanes lanes,
                  std::function<void(uint64_t)> progress, ShardCommitter commit,
-                 ShardWriting writing) {
-  const ReadMonitor::Listener& monitor = writing.monitor;
+                 std::span<char> lent, ReadMonitor::Listener monitor) {
   Host& host = reader.host();
   const pb::OutputPlan& plan = target.plan();
   std::unique_ptr<ShardWriter> writer;
   co_await OffloadMonitored(host, monitor, [&] {
-    writer = std::make_unique<ShardWriter>(target.folder(), plan, target.shard(), writing.threads,
-                                           writing.open_parquet);
-    writer->file().Lend(writing.lent);
+    writer = std::make_unique<ShardWriter>(target.folder(), plan, target.shard(), threads);
+    writer->file().Lend(lent);
   });
 
   const PortionSink sink = [&](const Portion& portion) {

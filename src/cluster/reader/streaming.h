@@ -12,7 +12,6 @@
 #include "cluster/reader/reader.h"
 #include "cluster/store/segment.h"
 #include "records/files/storage.h"
-#include "records/output/shard_writer.h"
 #include "records/s3/read_monitor.h"
 #include "runtime/base/task.h"
 
@@ -55,17 +54,11 @@ Task<> StreamRecords(EpochReader& reader, uint64_t begin, uint64_t end, Lanes la
 // Makes a shard's file appear. It may block.
 using ShardCommitter = std::function<void(const pb::WrittenShard&, FileWriter&)>;
 
-struct ShardWriting {
-  unsigned threads = 1;                     // The threads that compress.
-  std::span<char> lent{};                   // See FileWriter::Lend.
-  ReadMonitor::Listener monitor = nullptr;  // Follows the calls to the storage.
-  ParquetOpener open_parquet = nullptr;
-};
-
-// Writes one shard's file, and tells `progress` the size of each portion. Throws kCorrupt, and
-// commits nothing, if the file differs from the manifest.
-Task<> CopyShard(EpochReader& reader, const pb::ShardTarget& target, Lanes lanes,
+// Writes one shard's file, compressing on `threads`, and tells `progress` the size of each portion.
+// Throws kCorrupt, and commits nothing, if the file differs from the manifest. See
+// FileWriter::Lend for `lent`. `monitor` follows the calls to the storage.
+Task<> CopyShard(EpochReader& reader, const pb::ShardTarget& target, unsigned threads, Lanes lanes,
                  std::function<void(uint64_t)> progress, ShardCommitter commit,
-                 ShardWriting writing);
+                 std::span<char> lent = {}, ReadMonitor::Listener monitor = nullptr);
 
 }  // namespace eshuf

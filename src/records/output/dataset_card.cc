@@ -52,7 +52,7 @@ std::string OutputId(const pb::Format& format, const Manifest& manifest) {
   std::string description = ManifestJson(manifest);
   if (IsParquet(format)) {
     pb::ParquetSchema schema = ParseParquetHeader(format.header());
-    if (!schema.settled()) SettleSchema(schema);  // A coordinator has no Arrow.
+    SettleSchema(schema);
     description += schema.files(0);
   }
   return Hex(Sha256(description));

@@ -38,21 +38,6 @@ size_t ParquetIndexPartBytes(std::string_view index) {
   return bytes <= index.size() ? bytes : 0;
 }
 
-std::string ReadParquetIndexPart(const pb::InputFile& index, uint64_t offset) {
-  std::string head = ReadRange(index, offset, kHeadBytes);
-  if (head.size() < kHeadBytes) return head;
-  const uint64_t bytes = kHeadBytes + (LoadAs<uint32_t>(&head[sizeof(uint32_t)]) * kMarkBytes);
-  return ReadRange(index, offset, std::min(bytes, index.size() - offset));
-}
-
-std::optional<std::string_view> ParquetMarksIn(std::string_view part, uint32_t rows_crc) {
-  if (part.empty() || ParquetIndexPartBytes(part) != part.size() ||
-      LoadAs<uint32_t>(part.data()) != rows_crc) {
-    return std::nullopt;
-  }
-  return part.substr(kHeadBytes);
-}
-
 void CheckParquetFile(const pb::InputFile& file, const ShardEntry& entry, std::string_view part) {
   const std::unique_ptr<FileReader> reader = StorageFor(file.path()).Open(file);
   std::string buffer(kMiB, '\0');

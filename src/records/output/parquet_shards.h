@@ -4,7 +4,6 @@
 
 #include <cstdint>
 #include <functional>
-#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -28,12 +27,6 @@ std::string ParquetIndexPart(uint32_t rows_crc, std::span<const FileMark> marks)
 
 // The size of the part that `index` begins with, or 0 if it begins with no whole one.
 size_t ParquetIndexPartBytes(std::string_view index);
-
-// The part that begins at this offset of the index. It is cut short if the index is.
-std::string ReadParquetIndexPart(const pb::InputFile& index, uint64_t offset);
-
-// The part's marks, as they are stored. No value unless it is whole, and is for these rows.
-std::optional<std::string_view> ParquetMarksIn(std::string_view part, uint32_t rows_crc);
 
 // Throws kCorrupt unless the file has the bytes that this part of the index was made from.
 void CheckParquetFile(const pb::InputFile& file, const ShardEntry& entry, std::string_view part);

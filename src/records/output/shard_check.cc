@@ -3,11 +3,9 @@
 #include "records/files/storage.h"
 #include "records/format/magic.h"
 #include "records/format/megatron_index.h"
-#include "records/format/parquet_header.h"
 #include "records/input/megatron_files.h"
 #include "records/order/digest.h"
 #include "records/output/claim.h"
-#include "records/output/parquet_shards.h"
 #include "records/output/shard_index.h"
 #include "runtime/base/checksum.h"
 
@@ -83,16 +81,10 @@ ShardCheck::ShardCheck(const std::string& folder, const pb::OutputPlan& plan, ui
     : folder_(folder),
       file_(FileAt(JoinPath(folder, StoredShardName(plan, shard)))),
       source_(file_, {.decoder_bytes_max = kShardFrameBytes},
-              plan.zstd() && !IsParquet(plan.format()) ? Compression::kZstd : Compression::kNone,
-              0),
+              plan.zstd() ? Compression::kZstd : Compression::kNone, 0),
       expected_bytes_(bytes),
       expected_crc_(crc32),
       lone_cr_(plan.format()) {
-  if (IsParquet(plan.format())) {
-    ExpectParquet(note ? note->index()
-                       : ReadParquetIndexPart(FileAt(JoinPath(folder, kIndexName)), index_offset));
-    return;
-  }
   const ShardEntry entry{.records = ShardRecords(plan, shard), .bytes = bytes};
   if (!note) {
     const uint64_t marks_bytes = MarksBytes(plan, entry);
@@ -110,16 +102,6 @@ ShardCheck::ShardCheck(const std::string& folder, const pb::OutputPlan& plan, ui
     throw Error(ErrorKind::kCorrupt, "{} differs from its .idx file", file_.path());
   }
   if (!note) marks_.resize(marks_.size() - sizeof(uint32_t));
-}
-
-// The manifest describes the rows, so only the index tells the file's size and CRC.
-void ShardCheck::ExpectParquet(std::string_view part) {
-  const std::optional<std::string_view> marks = ParquetMarksIn(part, expected_crc_);
-  if (!marks) throw WrongIndex();
-  marks_ = *marks;
-  const char* const last = &marks_[marks_.size() - sizeof bytes_ - sizeof crc_];
-  expected_bytes_ = LoadAs<uint64_t>(last);
-  expected_crc_ = LoadAs<uint32_t>(last + sizeof bytes_);
 }
 
 Error ShardCheck::WrongIndex() const {

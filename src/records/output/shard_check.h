@@ -30,7 +30,7 @@ bool FramesBeginAt(const pb::InputFile& file, std::string_view offsets);
 bool IsMegatronIndexOf(const pb::InputFile& file, const pb::OutputPlan& plan,
                        const ShardEntry& entry, std::string_view part);
 
-// Compares a shard's file with the manifest and the index, step by step.
+// Compares a shard's file with the manifest and the index, step by step. It is not for Parquet.
 class ShardCheck {
  public:
   // `bytes` and `crc32` are the manifest's. `index_offset` is where the shard's part of the index
@@ -44,7 +44,6 @@ class ShardCheck {
   size_t Step(std::span<char> buffer);
 
  private:
-  void ExpectParquet(std::string_view part);
   void Sum(std::string_view bytes);
   [[nodiscard]] Error WrongIndex() const;
 

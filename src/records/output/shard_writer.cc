@@ -24,8 +24,7 @@ constexpr size_t kStepBytes = 256 * kKiB;
 
 class ShardWriter::State {
  public:
-  State(const std::string& folder, const pb::OutputPlan& plan, uint64_t shard, unsigned threads,
-        const ParquetOpener& open_parquet)
+  State(const std::string& folder, const pb::OutputPlan& plan, uint64_t shard, unsigned threads)
       : shard_(shard),
         records_(ShardRecords(plan, shard)),
         header_(ShardHeader(plan.format(), records_)),
@@ -36,9 +35,7 @@ class ShardWriter::State {
     file_->ExpectSize(plan.record_bytes() / plan.shards());
     if (IsParquet(plan.format())) {
       const PageCodec codec = plan.zstd() ? PageCodec::kZstd : PageCodec::kSnappy;
-      const std::string& header = plan.format().header();
-      parquet_ = open_parquet ? open_parquet(header, codec, *file_)
-                              : ParquetWriter::Open(header, codec, threads, *file_);
+      parquet_ = ParquetWriter::Open(plan.format().header(), codec, threads, *file_);
       return;
     }
     if (const std::string& format = plan.format().name(); IsMegatron(format)) {
@@ -114,8 +111,8 @@ uint64_t ShardWriter::CompressorBytes(const pb::Format& format, bool zstd) {
 }
 
 ShardWriter::ShardWriter(const std::string& folder, const pb::OutputPlan& plan, uint64_t shard,
-                         unsigned threads, const ParquetOpener& open_parquet)
-    : state_(std::make_unique<State>(folder, plan, shard, threads, open_parquet)) {}
+                         unsigned threads)
+    : state_(std::make_unique<State>(folder, plan, shard, threads)) {}
 
 ShardWriter::~ShardWriter() = default;
 

@@ -10,14 +10,9 @@
 
 #include "records/files/storage.h"
 #include "records/format/format.pb.h"
-#include "records/input/parquet_library.h"
 #include "runtime/base/bytes.h"
 
 namespace eshuf {
-
-// Stands in for ParquetWriter::Open in a program without Arrow.
-using ParquetOpener =
-    std::function<std::unique_ptr<ParquetWriter>(std::string_view header, PageCodec, FileWriter&)>;
 
 // Writes one shard. Writers of different shards share nothing, so they may run on any threads or
 // machines. The file appears at Finish; a writer destroyed before that leaves nothing.
@@ -31,7 +26,7 @@ class ShardWriter {
 
   // `threads` is how many compress at once. It changes no byte.
   ShardWriter(const std::string& folder, const pb::OutputPlan& plan, uint64_t shard,
-              unsigned threads = 1, const ParquetOpener& open_parquet = nullptr);
+              unsigned threads = 1);
   ShardWriter(const ShardWriter&) = delete;
   ShardWriter& operator=(const ShardWriter&) = delete;
   ~ShardWriter();

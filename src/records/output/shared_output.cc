@@ -252,13 +252,7 @@ std::vector<uint64_t> SharedOutput::Look() {
   });
   RequireOurs();  // So a file that still has its stamp is no other output's, and may be removed.
   // Once damaged shards are gone, only the card may be left to tell the schema.
-  if (IsParquet(plan_.format()) && IsFinished()) {
-    PublishCard();
-    RecallShards(folder(), plan_, manifest_, [&](const pb::WrittenShard& written) {
-      const uint64_t shard = written.shard();
-      index_offsets_[shard + 1] = index_offsets_[shard] + written.index().size();
-    });
-  }
+  if (IsParquet(plan_.format()) && IsFinished()) PublishCard();
   const std::vector<Known> known = Survey();
   for (uint64_t shard = 0; shard < plan_.shards(); ++shard) {
     // Its writer's note will tell whether the file can stay.

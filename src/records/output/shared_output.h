@@ -32,7 +32,7 @@ class SharedOutput {
   // For those who write shards.
   [[nodiscard]] const Claim& claim() const { return claim_; }
 
-  // Where a shard's part of the index begins. For Parquet, it is as of the last Look.
+  // Where a shard's part of the index begins, except in Parquet.
   [[nodiscard]] uint64_t IndexOffset(uint64_t shard) const { return index_offsets_[shard]; }
 
   // Returns each shard's stamp (see shard_check.h), or 0 if it is still to be written. So is one

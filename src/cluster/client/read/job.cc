@@ -185,8 +185,7 @@ Task<> JobReader::WriteShard(pb::ShardTarget target, size_t at_once, MemoryPool&
   const size_t lanes = pool.capacity() / options_.lane_bytes / at_once;
   const unsigned threads = std::max<size_t>(api_->host().cores() / at_once, 1);
   const MemoryPool::Grant memory = co_await pool.Take(lanes * options_.lane_bytes);
-  const ShardWriting writing{.threads = threads};
-  co_await CopyShard(reader_, target, {memory.bytes(), lanes}, progress, commit, writing);
+  co_await CopyShard(reader_, target, threads, {memory.bytes(), lanes}, progress, commit);
 }
 
 }  // namespace eshuf

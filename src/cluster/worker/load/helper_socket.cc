@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 #include "runtime/base/bytes.h"
 #include "runtime/base/error.h"
@@ -16,8 +17,6 @@ namespace eshuf {
 namespace {
 
 constexpr const char* kSharedBuffer = "the memory that is shared with eshuf-arrow";
-
-}  // namespace
 
 bool SendBytes(int socket, std::string_view bytes) {
   while (!bytes.empty()) {
@@ -36,6 +35,8 @@ bool ReceiveBytes(int socket, std::span<char> into) {
   }
   return true;
 }
+
+}  // namespace
 
 bool SendMessage(int socket, const google::protobuf::MessageLite& message) {
   const std::array size{static_cast<uint32_t>(message.ByteSizeLong())};

@@ -6,14 +6,10 @@
 #include <google/protobuf/message_lite.h>
 
 #include <span>
-#include <string_view>
 
 #include "runtime/io/descriptor.h"
 
 namespace eshuf {
-
-bool SendBytes(int socket, std::string_view bytes);
-bool ReceiveBytes(int socket, std::span<char> into);
 
 // A message comes after its size as 4 bytes.
 bool SendMessage(int socket, const google::protobuf::MessageLite& message);

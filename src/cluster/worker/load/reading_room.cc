@@ -16,7 +16,11 @@ ReadLimits Ample(const pb::Format& format, WorkerMemory smallest, const WorkerCo
   if (!IsParquet(format)) return limits;
   limits.record_bytes_max /= 4;  // Both processes hold it.
   limits.decoder_bytes_max = std::min(worker.memory.total_bytes / 8, kGiB);
-  return FitHelperTo(worker.work.capacity(), limits);
+  while (limits.decoder_bytes_max > kMiB &&
+         limits.BufferBytes() + RowsHelperBytes(limits) > worker.work.capacity()) {
+    limits.decoder_bytes_max -= kMiB;
+  }
+  return limits;
 }
 
 ReadLimits Frugal(const pb::Format& format, ReadLimits limits, WorkerMemory own) {

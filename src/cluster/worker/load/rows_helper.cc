@@ -11,7 +11,6 @@
 #include <optional>
 #include <string>
 
-#include "cluster/worker/load/helped_writer.h"
 #include "cluster/worker/load/helper_socket.h"
 #include "cluster/worker/load/rows_helper.pb.h"
 #include "records/files/storage.h"
@@ -177,34 +176,11 @@ uint64_t RowsHelperBytes(const ReadLimits& limits) {
   return kHelperProgramBytes + limits.BufferBytes() + (limits.decoder_bytes_max * 5 / 4);
 }
 
-ReadLimits FitHelperTo(uint64_t bytes, ReadLimits limits) {
-  while (limits.decoder_bytes_max > kMiB &&
-         limits.BufferBytes() + RowsHelperBytes(limits) > bytes) {
-    limits.decoder_bytes_max -= kMiB;
-  }
-  return limits;
-}
-
 std::unique_ptr<UnitReader> RowsHelper::Open(const pb::Format& format, const pb::InputUnit& unit) {
   if (unit.extents().empty()) throw Error(ErrorKind::kInvalid, "a unit has some file");
   pb::RowsWanted wanted;
   *wanted.mutable_format() = format;
   *wanted.mutable_unit() = unit;
-  Begin(wanted);
-  return std::make_unique<HelpedReader>(wanted, shared_->bytes(), socket_->get(), is_ready_);
-}
-
-std::unique_ptr<ParquetWriter> RowsHelper::OpenWriter(std::string_view header, PageCodec codec,
-                                                      FileWriter& file) {
-  pb::RowsWanted wanted;
-  wanted.mutable_format()->set_header(std::string(header));
-  wanted.set_write_with_codec(static_cast<uint32_t>(codec));
-  Begin(wanted);
-  return MakeHelpedWriter(socket_->get(), {shared_->bytes(), limits_.batch_bytes}, file, is_ready_,
-                          writer_failed_);
-}
-
-void RowsHelper::Begin(pb::RowsWanted& wanted) {
   wanted.set_batch_bytes(limits_.batch_bytes);
   wanted.set_record_bytes_max(limits_.record_bytes_max);
   wanted.set_decoder_bytes_max(limits_.decoder_bytes_max);
@@ -221,6 +197,7 @@ void RowsHelper::Begin(pb::RowsWanted& wanted) {
     resumer_ = std::jthread(ResumeWheneverPaused, process_);
   }
   SendMessage(socket_->get(), wanted);  // If that fails, so does the wait for an answer.
+  return std::make_unique<HelpedReader>(wanted, shared_->bytes(), socket_->get(), is_ready_);
 }
 
 void RowsHelper::Stop() {
@@ -237,8 +214,7 @@ void RunRowsHelper() {
   RequireArrow();
   WatchLocalFiles();
   pb::RowsWanted wanted;
-  if (!ReceiveMessage(STDIN_FILENO, wanted) ||
-      (wanted.unit().extents().empty() && !wanted.has_write_with_codec())) {
+  if (!ReceiveMessage(STDIN_FILENO, wanted) || wanted.unit().extents().empty()) {
     throw Error(ErrorKind::kInvalid, "only workers use this command");
   }
   const ReadLimits limits = LimitsOf(wanted);  // The same for all units of one process.
@@ -246,11 +222,7 @@ void RunRowsHelper() {
   const Pages buffer(limits.BufferBytes());
   const SharedBuffer shared(kSharedDescriptor, limits.BufferBytes());
   do {
-    if (wanted.has_write_with_codec()) {
-      WriteForWorker(STDIN_FILENO, {shared.bytes(), limits.batch_bytes}, wanted);
-    } else {
-      SendMessage(STDIN_FILENO, SendRowsOrFailure(wanted, buffer.bytes(), shared.bytes()));
-    }
+    SendMessage(STDIN_FILENO, SendRowsOrFailure(wanted, buffer.bytes(), shared.bytes()));
   } while (ReceiveMessage(STDIN_FILENO, wanted));
 }
 

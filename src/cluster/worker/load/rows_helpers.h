@@ -1,4 +1,4 @@
-// Starting a process for Parquet takes longer than reading a small unit does. So a helper
+// Starting a process that reads Parquet takes longer than reading a small unit does. So a helper
 // goes on from one unit to the next, and keeps its share of the worker's memory meanwhile.
 #pragma once
 

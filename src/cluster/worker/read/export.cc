@@ -7,7 +7,6 @@
 #include "cluster/protocol/ids.h"
 #include "cluster/reader/streaming.h"
 #include "cluster/worker/read/bearer_leases.h"
-#include "cluster/worker/read/export_room.h"
 #include "cluster/worker/read/service.h"
 #include "records/files/watchdog.h"
 #include "records/output/claim.h"
@@ -20,13 +19,14 @@
 namespace eshuf {
 namespace {
 
+constexpr size_t kLanes = 3;
+
 class ExportService {
  public:
   explicit ExportService(EpochAccess& epochs)
       : epochs_(&epochs),
         worker_(&epochs.worker()),
         bearers_(epochs),
-        rooms_(*worker_),
         slots_(ExportsAtOnce(worker_->memory.total_bytes, worker_->host.cores())),
         under_way_(ExportsAtOnce(worker_->memory.total_bytes, worker_->host.cores()) +
                    ExportsSetAsideMax(worker_->memory.total_bytes)) {}
@@ -98,22 +98,19 @@ class ExportService {
     const Semaphore::Permit under_way = co_await under_way_.Acquire();
     Semaphore::Permit slot = co_await slots_.Acquire();
     status.progress.set_waiting_for("memory that other work is using");
-    co_await rooms_.With(request, [&](const ExportRoom& room) {
-      if (slot) status.slot = std::move(slot);
-      return WorkIn(room, request, status, timeout);
-    });
-  }
-
-  Task<> WorkIn(const ExportRoom& room, const pb::ExportShard& request, Status& status,
-                Duration timeout) {
+    const size_t lane_bytes = std::clamp(worker_->work.capacity() / 128, kFrameBytes, 4 * kMiB);
+    const size_t heap_bytes = request.target().plan().zstd() ? ShardWriter::kCompressorBytes : 0;
+    const MemoryPool::Grant memory =
+        co_await worker_->work.Take((kLanes * lane_bytes) + heap_bytes);
     status.progress.clear_waiting_for();
-    status.progress.set_bytes(0);
+    status.slot = std::move(slot);
     TaskGroup watching(worker_->host);
     watching.Spawn(GiveWayAtStandstill(status, timeout));
     co_await bearers_.Confirm(request.bearer());
     if (!request.marker().empty()) co_await RequireMarker(request.marker());
-    co_await (request.only_read() ? Read(request, room.lanes, status)
-                                  : Write(request, room, status));
+    ReturnPages(memory.bytes().last(heap_bytes));
+    const std::span<char> buffer = memory.bytes().first(kLanes * lane_bytes);
+    co_await (request.only_read() ? Read(request, buffer, status) : Write(request, buffer, status));
   }
 
   Task<> Read(const pb::ExportShard& request, std::span<char> buffer, Status& status) {
@@ -139,7 +136,7 @@ class ExportService {
     } while (bytes > 0);
   }
 
-  Task<> Write(const pb::ExportShard& request, const ExportRoom& room, Status& status) {
+  Task<> Write(const pb::ExportShard& request, std::span<char> buffer, Status& status) {
     const pb::ShardTarget& target = request.target();
     bool is_there = false;  // If two coordinators were asked for the export, they share the work.
     const Claim claim{.folder = target.folder(), .name = request.claim()};
@@ -157,10 +154,8 @@ class ExportService {
       stamp = StampOfShard(target.folder(), target.plan(), target.shard());
     };
     const std::optional<MemoryPool::Grant> lent = RoomForParts(target);
-    const ShardWriting writing{.lent = lent ? lent->bytes() : std::span<char>(),
-                               .monitor = status.monitor(),
-                               .open_parquet = room.open_parquet};
-    co_await CopyShard(reader, target, {room.lanes, kExportLanes}, count, commit, writing);
+    co_await CopyShard(reader, target, 1, {buffer, kLanes}, count, commit,
+                       lent ? lent->bytes() : std::span<char>(), status.monitor());
     status.progress.set_stamp(stamp);
   }
 
@@ -210,7 +205,6 @@ class ExportService {
   EpochAccess* epochs_;
   WorkerContext* worker_;
   BearerLeases bearers_;
-  ExportRooms rooms_;
   Semaphore slots_;
   Semaphore under_way_;
 };

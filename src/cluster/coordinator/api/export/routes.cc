@@ -34,15 +34,6 @@ constexpr uint64_t kShardsFew = 50'000;
 // request has all shards read again.
 constexpr FixedDuration kOutcomeKept = 24h;
 
-// The folder's claim and card follow from the shards' schema, and only Arrow can make that of
-// several.
-void RequireSettledSchema(const pb::Format& format) {
-  if (!IsParquet(format) || ParseParquetHeader(format.header()).settled()) return;
-  throw Error(ErrorKind::kInvalid,
-              "workers write no Parquet whose parts or datasets differ in their schemas: use "
-              "`eshuf export` without --by-workers");
-}
-
 class Exports {
  public:
   explicit Exports(ReadContext& reads) : reads_(&reads), tasks_(reads.coordinator.host) {}
@@ -52,7 +43,7 @@ class Exports {
     const nlohmann::json body = call.Json();
     CheckFields(body, {"path", "compress", "id"});
     const CommittedEpoch epoch = co_await reads_->epochs.Find(call);
-    RequireSettledSchema(epoch.layout->epoch().format());
+    RequireServedShards(epoch.layout->epoch().format().name());
     const Key key = co_await KeyOf(call, body, epoch.job);
     std::erase_if(runs_, [&](const auto& each) {
       return each.second->outcome && host.Now() - each.second->ended_at > kOutcomeKept;
