@@ -178,7 +178,7 @@ The manual was also shortened, by a fifth. A comparison of each page's old and n
   A reader can wait ten seconds and more for a rebuild if several epochs without spares are being read.
 - `shuffle --cluster` compresses records only if the disks are small or slow for their cores. Its `--memory`, `--threads` and `--scratch` do not concern the workers. With `--json`, its counts of
   what was skipped are null if an earlier run has read the input.
-- `show` reads and checks the whole shard of a folder. With over a billion records or a holdout by content, it needs `--input` even for a record's number.
+- `show` reads and checks the whole shard of a folder.
 
 ### Training
 

@@ -2,10 +2,7 @@
 
 import datetime
 import io
-import os
 import struct
-import subprocess
-import sys
 import tarfile
 
 import pytest
@@ -13,7 +10,7 @@ from chats import pa, shuffled_rows
 
 import reference
 from eshuf import open_folder
-from harness import BINARY, ROOT, flip_a_bit, write_records
+from harness import flip_a_bit, write_records
 
 np = pytest.importorskip("numpy")
 
@@ -36,61 +33,9 @@ def test_a_range_of_a_folder_crosses_shards(eshuf, tmp_path, flags):
     assert texts(eshuf, folder, "20:80") == [f"line {number}" for number in ORDER[20:80]]
     assert texts(eshuf, folder, "100:100") == []
     shard = "shard-00001.txt" + ".zst" * len(flags)
-    origin = f"== 26: record 1 of {shard}, which is record {ORDER[26]} of the input"
-    assert eshuf.run("show", folder, 26).decode() == f"{origin}\nline {ORDER[26]}\n"
-
-
-def test_a_folder_tells_the_numbers_of_many_records(eshuf, tmp_path):
-    source = write_records(tmp_path / "in.txt", [b"%d\n" % number for number in range(200_000)])
-    folder = shuffled(eshuf, source)
-    for positions in "0:50", "77777:87777", "199990:200000":
-        records = eshuf.json("show", folder, positions)["records"]
-        assert [each["record"] for each in records] == [int(each["text"]) for each in records]
-
-
-@pytest.mark.parametrize(
-    ("flags", "is_told"),
-    [
-        ([], True),
-        (["--repeat=2.5,0.5", "--holdout=0.2", "--holdout-by=position"], True),
-        (["--repeat=1,2", "--holdout=0.2", "--holdout-by=content"], False),
-    ],
-)
-def test_a_folder_and_its_inputs_tell_the_files(eshuf, tmp_path, flags, is_told):
-    names = "a/1.txt", "a/2.txt", "b/3.txt"
-    for name in names:
-        write_records(tmp_path / name, [f"{tmp_path / name}:{n}\n".encode() for n in range(40)])
-    inputs, folder = [tmp_path / "a", tmp_path / "b"], tmp_path / "out"
-    count = eshuf.json("shuffle", *inputs, "-o", folder, *flags)["records"]
-    show = "show", folder, f"0:{count}"
-    records = eshuf.json(*show, "--input", *inputs)["records"]
-    for each, alone in zip(records, eshuf.json(*show)["records"], strict=True):
-        assert each["text"] == f"{each['file']}:{each['record_in_file']}"
-        assert each["file"] == str(tmp_path / names[each["record"] // 40])
-        assert alone.get("record") == (each["record"] if is_told else None)
-        if flags:
-            assert divmod(each["record"], 80) == (each["source"], each["record_in_source"])
-    for wrong in inputs[::-1], inputs[:1]:
-        error = eshuf.fail(*show, "--input", *wrong)
-        assert "not made of these inputs" in error or "its sources would give" in error
-
-
-@pytest.mark.parametrize("flags", [[], ["--repeat=2,3"], ["--format=webdataset:rekey"]])
-def test_tars_in_another_order_are_refused_though_their_samples_are_as_large(
-    eshuf, tmp_path, flags
-):
-    inputs, folder = [tmp_path / "a.tar", tmp_path / "b.tar"], tmp_path / "out"
-    for path in inputs:
-        with tarfile.open(path, "w") as tar:
-            for number in range(5):
-                content = f"{path}:{number}".encode()
-                (member := tarfile.TarInfo(f"{path.stem}{number}.txt")).size = len(content)
-                tar.addfile(member, io.BytesIO(content))
-    count = eshuf.json("shuffle", *inputs, "-o", folder, *flags)["records"]
-    show = "show", folder, f"0:{count}", "--input"
-    for each in eshuf.json(*show, *inputs)["records"]:
-        assert each["text"].endswith(f": {each['file']}:{each['record_in_file']}")
-    assert "not made of these inputs" in eshuf.fail(*show, *inputs[::-1])
+    assert (
+        eshuf.run("show", folder, 26) == f"== 26: record 1 of {shard}\nline {ORDER[26]}\n".encode()
+    )
 
 
 def test_a_job_names_the_sources_of_records_larger_than_a_read(cluster, name, tmp_path):
@@ -118,8 +63,7 @@ def test_a_table_has_its_header_and_cannot_steer_the_terminal(eshuf, tmp_path):
         eshuf, write_records(tmp_path / "in.csv", [b"a,b\r\n", b'"x\n\x1b[2J",1\r\n'])
     )
     printed = eshuf.run("show", folder, 0)
-    origin = b"== 0: record 0 of shard-00000.csv, which is record 0 of the input"
-    assert printed == b'== header\na,b\n%s\n"x\n?[2J",1\n' % origin
+    assert printed == b'== header\na,b\n== 0: record 0 of shard-00000.csv\n"x\n?[2J",1\n'
 
 
 def test_parquet_has_a_line_for_each_column(eshuf, cluster, name, tmp_path):
@@ -173,12 +117,3 @@ def test_bad_ranges_and_damaged_shards_are_refused(eshuf, tmp_path, words, cause
     folder = shuffled(eshuf, write_records(tmp_path / "in.txt", LINES))
     flip_a_bit(folder / open_folder(folder).shards[0].name, 0)
     assert cause in eshuf.fail("show", folder, *words)
-
-
-def test_the_example_names_the_damaged_record_of_a_batch(tmp_path):
-    command = [sys.executable, ROOT / "examples/show.py", tmp_path, f"--eshuf={BINARY}"]
-    environment = os.environ | {"PYTHONPATH": str(ROOT / "python")}
-    printed = subprocess.check_output(command, env=environment, text=True)
-    assert printed.count("== ") == 4
-    origin = f"record 57 of {tmp_path}/corpus/forums.txt, which is record 157 of the input"
-    assert f"{origin}\n@@@@" in printed

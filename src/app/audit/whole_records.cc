@@ -49,27 +49,10 @@ class RecordJoiner {
 }  // namespace
 
 void ForEachInputRecord(const Inputs& inputs, const WholeRecordSink& take) {
-  ForEachFileRecord(inputs, [&](const pb::InputFile& /*file*/, std::string_view record) {
-    take(record);
-    return true;
-  });
-}
-
-void ForEachFileRecord(const Inputs& inputs,
-                       const std::function<bool(const pb::InputFile&, std::string_view)>& take) {
   const Pages buffer(kLimits.BufferBytes());
   for (const pb::InputUnit& unit : PlanUnits(inputs, kGiB)) {
     const auto reader = UnitReader::Open(inputs.format, unit, kLimits, buffer.bytes());
-    while (const std::optional<RecordBatch> batch = reader->Next()) {
-      std::string_view rest = batch->bytes;
-      auto size = batch->sizes.begin();
-      for (const RecordBatch::Origin& origin : batch->origins) {
-        for (uint64_t left = origin.records; left > 0; --left, rest.remove_prefix(*size++)) {
-          if (!take(origin.extent.file(), rest.substr(0, *size))) return;
-        }
-      }
-      CHECK(size == batch->sizes.end());
-    }
+    while (const std::optional<RecordBatch> batch = reader->Next()) TakeBatch(*batch, take);
   }
 }
 

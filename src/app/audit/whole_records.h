@@ -18,10 +18,6 @@ using WholeRecordSink = std::function<void(std::string_view)>;
 void ForEachInputRecord(const Inputs& inputs, const WholeRecordSink& take);
 void ForEachFolderRecord(const std::string& folder, const WholeRecordSink& take);
 
-// This also gives each record's file, and ends once `take` returns false.
-void ForEachFileRecord(const Inputs& inputs,
-                       const std::function<bool(const pb::InputFile&, std::string_view)>& take);
-
 // This also gives the number that is stored with each record.
 using NumberedRecordSink = std::function<void(uint64_t, std::string_view)>;
 Task<> ForEachJobRecord(JobReader& job, NumberedRecordSink take);

@@ -14,8 +14,8 @@
 #include "app/cli/commands.h"
 #include "app/cli/connection.h"
 #include "app/cli/mix_files.h"
+#include "app/cli/option_checks.h"
 #include "app/cli/progress_bar.h"
-#include "app/cli/shuffled_inputs.h"
 #include "cluster/client/exclusions.h"
 #include "cluster/protocol/digests.h"
 #include "records/format/format_names.h"
@@ -33,7 +33,10 @@ constexpr uint64_t kRecordsPerRedraw = 1024;
 
 struct AuditArguments {
   std::string target;
-  ShuffledInputs inputs;
+  std::vector<std::string> inputs;
+  std::string format;
+  std::vector<std::string> columns;
+  std::vector<std::string> exclude;
   NumberSets long_lists;
   std::string heat_map;
   bool json = false;
@@ -150,7 +153,11 @@ bool Explains(const AuditArguments& arguments, const Inputs& inputs, const Manif
 
 void AuditAgainstInputs(const AuditArguments& arguments, const Manifest& manifest,
                         const pb::Format& format, const RecordSource& output) {
-  Inputs inputs = arguments.inputs.List(manifest, format);
+  Inputs inputs =
+      ListSources(arguments.inputs, arguments.format.empty() ? manifest.format : arguments.format,
+                  {.rules = {.mode = RuleOptions::Mode::kOff}, .columns = arguments.columns});
+  AcceptAsTheyAre(inputs);
+  if (IsParquet(format)) inputs.format = format;  // For the version of its rows.
   // The inputs may have been loaded together, or each as a dataset or a part.
   if (inputs.namesakes_apart && !Explains(arguments, inputs, manifest, output)) {
     CountNamesakesWithinSources(inputs);
@@ -162,7 +169,7 @@ void AuditAgainstInputs(const AuditArguments& arguments, const Manifest& manifes
 void AuditFolder(const AuditArguments& arguments) {
   // The manifest's count decides how much work follows, so it is held against the shards first.
   const Manifest manifest = VerifyFolder(arguments.target);
-  if (arguments.inputs.paths.empty()) {
+  if (arguments.inputs.empty()) {
     throw Error(ErrorKind::kInvalid, "to audit a folder, name what was shuffled with --input");
   }
   pb::Format output = ParseFormatName(manifest.format);
@@ -202,17 +209,17 @@ void AuditStoredMixture(const AuditArguments& arguments, const Manifest& manifes
 
 void AuditJob(AuditArguments arguments) {
   Connection cluster;
-  const JobReaderOptions options{.lanes = 8, .with_input_digest = arguments.inputs.paths.empty()};
+  const JobReaderOptions options{.lanes = 8, .with_input_digest = arguments.inputs.empty()};
   const auto job = cluster.Run(JobReader::Open(cluster.api(), arguments.target, options));
   const Manifest manifest = job->layout().MakeManifest();
   arguments.long_lists = cluster.Run(FetchLongLists(cluster.api(), arguments.target, manifest.mix));
-  if (arguments.inputs.paths.empty() && !manifest.mix.sources().empty()) {
+  if (arguments.inputs.empty() && !manifest.mix.sources().empty()) {
     return AuditStoredMixture(arguments, manifest, cluster, *job);
   }
   const RecordSource output = [&](const WholeRecordSink& take) {
     cluster.Run(ForEachJobRecord(*job, [&](uint64_t, std::string_view record) { take(record); }));
   };
-  if (!arguments.inputs.paths.empty()) {
+  if (!arguments.inputs.empty()) {
     return AuditAgainstInputs(arguments, manifest, job->layout().epoch().format(), output);
   }
   const AuditDigest input{.sums = FromMessage(job->input_digest()), .placed = std::nullopt};
@@ -226,7 +233,15 @@ void AddAuditCommand(CLI::App& app) {
   CLI::App* const command = app.add_subcommand(
       "audit", "Check that an epoch has each record once and in order, and show its statistics");
   command->add_option("DIR_OR_JOB", arguments->target)->required();
-  arguments->inputs.AddOptions(*command);
+  command->add_option("--input", arguments->inputs,
+                      "What was shuffled, in the same order. A job needs none");
+  command->add_option("--format", arguments->format, "Of the input. Default: the manifest's");
+  AddColumnsOption(*command, arguments->columns);
+  command
+      ->add_option("--exclude", arguments->exclude,
+                   "For a folder: the excluded records, if they are too many for its manifest")
+      ->type_name("FILE")
+      ->allow_extra_args(false);
   command->add_option("--heat-map", arguments->heat_map, "Draw input against output position")
       ->type_name("FILE.svg")
       ->check([](const std::string& path) {
@@ -234,7 +249,7 @@ void AddAuditCommand(CLI::App& app) {
       });
   command->add_flag("--json", arguments->json, "Print the report as JSON");
   command->callback([arguments] {
-    arguments->long_lists = ByHash(ReadExclusions(arguments->inputs.exclude));
+    arguments->long_lists = ByHash(ReadExclusions(arguments->exclude));
     NamesJob(arguments->target) ? AuditJob(*arguments) : AuditFolder(*arguments);
   });
 }

@@ -3,24 +3,18 @@
 #include <algorithm>
 #include <memory>
 #include <nlohmann/json.hpp>
-#include <optional>
-#include <span>
 #include <string>
 #include <vector>
 
-#include "app/audit/folder_origins.h"
 #include "app/cli/api_command.h"
 #include "app/cli/commands.h"
 #include "app/cli/connection.h"
-#include "app/cli/mix_files.h"
 #include "app/cli/origins.h"
-#include "app/cli/shuffled_inputs.h"
 #include "app/cli/table.h"
 #include "app/launch/machine.h"
 #include "cluster/client/read/job.h"
 #include "records/format/parquet_header.h"
 #include "records/input/parquet_library.h"
-#include "records/order/exclusions.h"
 #include "records/output/output_reader.h"
 #include "records/output/record_text.h"
 
@@ -33,7 +27,6 @@ constexpr uint64_t kShownMax = 10'000;
 struct ShowArguments {
   std::string epoch;
   RangeArguments range;
-  ShuffledInputs inputs;
   bool json = false;
 };
 
@@ -42,9 +35,6 @@ nlohmann::json Shown(const pb::Format& format, nlohmann::json records) {
 }
 
 nlohmann::json ReadFromJob(const ShowArguments& arguments) {
-  if (!arguments.inputs.paths.empty()) {
-    throw Error(ErrorKind::kInvalid, "--input is for a folder. A job knows its files");
-  }
   Connection cluster;
   const std::unique_ptr<JobReader> job =
       cluster.Run(JobReader::Open(cluster.api(), arguments.epoch, {.is_own_host = IsOwnHost}));
@@ -75,30 +65,6 @@ nlohmann::json ReadFromJob(const ShowArguments& arguments) {
   return Shown(format, std::move(records));
 }
 
-// Adds to the records what `locate` would say of them, as far as that can be known.
-void AddOrigins(const ShuffledInputs& given, const Manifest& manifest, const pb::Format& format,
-                std::span<const std::string> contents, nlohmann::json& records) {
-  if (records.empty() || (given.paths.empty() && !TellsOriginsAtOnce(manifest))) return;
-  std::optional<Inputs> inputs;
-  if (!given.paths.empty()) inputs = given.List(manifest, format);
-  const auto begin = records.front().at("position").get<uint64_t>();
-  std::vector<FolderOrigin> origins =
-      OriginsAt(manifest, inputs ? inputs->format : format, inputs ? &*inputs : nullptr,
-                ByHash(ReadExclusions(given.exclude)), begin, begin + records.size());
-  if (inputs) FindFiles(*inputs, contents, origins);
-  for (size_t index = 0; const FolderOrigin& origin : origins) {
-    nlohmann::json& record = records.at(index++);
-    record["record"] = origin.record;
-    if (!manifest.mix.sources().empty()) {
-      record.update({{"number", origin.number},
-                     {"appearance", origin.appearance.earlier},
-                     {"source", origin.appearance.source},
-                     {"record_in_source", origin.appearance.index}});
-    }
-    if (inputs) record.update({{"file", origin.file}, {"record_in_file", origin.record_in_file}});
-  }
-}
-
 nlohmann::json ReadFromFolder(const ShowArguments& arguments) {
   if (arguments.range.sequence_length) {
     throw Error(ErrorKind::kInvalid, "--sequence-length needs a job, not a folder");
@@ -111,7 +77,6 @@ nlohmann::json ReadFromFolder(const ShowArguments& arguments) {
   }
   const pb::OutputPlan plan = PlanOfFolder(arguments.epoch, manifest);
   nlohmann::json records = nlohmann::json::array();
-  std::vector<std::string> contents;
   uint64_t first = 0;
   for (const ShardEntry& shard : manifest.shards) {
     uint64_t position = first;
@@ -124,7 +89,6 @@ nlohmann::json ReadFromFolder(const ShowArguments& arguments) {
                              {"record_in_shard", position - first},
                              {"bytes", size},
                              {"text", RecordAsText(plan.format(), rest.substr(0, size))}});
-          if (!arguments.inputs.paths.empty()) contents.emplace_back(rest.substr(0, size));
         }
         rest.remove_prefix(size);
         ++position;
@@ -135,25 +99,17 @@ nlohmann::json ReadFromFolder(const ShowArguments& arguments) {
     }
     first += shard.records;
   }
-  AddOrigins(arguments.inputs, manifest, plan.format(), contents, records);
   return Shown(plan.format(), std::move(records));
 }
 
 std::string OriginOf(const nlohmann::json& record) {
-  const auto within = [&](const char* number, const std::string& whole) {
-    return fmt::format("record {} of {}", TextAt(record, number), whole);
-  };
-  const std::string place = record.contains("file")
-                                ? within("record_in_file", TextAt(record, "file"))
-                                : within("record_in_shard", TextAt(record, "shard"));
-  if (record.contains("dataset")) {
-    return fmt::format("{}, which is {}:{}", place, TextAt(record, "dataset"),
-                       TextAt(record, "record_in_dataset"));
+  if (!record.contains("file")) {
+    return fmt::format("record {} of {}", TextAt(record, "record_in_shard"),
+                       TextAt(record, "shard"));
   }
-  if (record.contains("source")) {
-    return place + ", which is " + within("record_in_source", "source " + TextAt(record, "source"));
-  }
-  return record.contains("record") ? place + ", which is " + within("record", "the input") : place;
+  return fmt::format("record {} of {}, which is {}:{}", TextAt(record, "record_in_file"),
+                     TextAt(record, "file"), TextAt(record, "dataset"),
+                     TextAt(record, "record_in_dataset"));
 }
 
 void Show(const ShowArguments& arguments) {
@@ -182,7 +138,6 @@ void AddShowCommand(CLI::App& app) {
       *app.add_subcommand("show", "Print some records readably, with where they came from");
   command.add_option("DIR_OR_JOB", arguments->epoch)->required();
   AddRangeOptions(command, arguments->range);
-  arguments->inputs.AddOptions(command);
   command.add_flag("--json", arguments->json, "Print one JSON value");
   command.callback([arguments] { Show(*arguments); });
 }
