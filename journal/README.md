@@ -69,7 +69,7 @@ To understand the design, read the first entry of each group, in this order.
 | [seats](seats.md) | One scheduler, admission by bytes, and fewer workers with tasks. |
 | [many-teams](many-teams.md) | A job of middling size must not spread over every worker. |
 | [crowd-costs](crowd-costs.md) | What thirty teams cost beyond their bytes. |
-| [priorities-and-roles](priorities-and-roles.md) | A priority must give its team nothing. Monitors and administrators are teams with a role, so restores need nothing new. |
+| [priorities-and-roles](priorities-and-roles.md) | Not in the product. A priority must give its team nothing. Monitors and administrators are teams with a role, so restores need nothing new. |
 | [one-team-and-the-others](one-team-and-the-others.md) | Five ways in which one team stalled the others. |
 
 ## Copies and healing

@@ -1,3 +1,5 @@
+Priorities, weights, roles and the rereading of certificates are not in the product. The history has their code and tests.
+
 # Priorities, weights and roles
 
 ## Priorities

@@ -1,5 +1,5 @@
 # Alert rules for Prometheus. They expect a scrape job named "eshuf" that asks every coordinator,
-# with a monitor's token. Each coordinator reports on the whole cluster.
+# with the administrator's token. Each coordinator reports on the whole cluster.
 groups:
   - name: eshuf
     rules:
@@ -14,7 +14,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "No coordinator gives the cluster's health. etcd may have no quorum, or the monitor's token is revoked or closed."
+          summary: "No coordinator gives the cluster's health. Scraping needs the administrator's token."
       - alert: EshufUnhealthy
         expr: max(eshuf_healthy) == 0
         for: 15m

@@ -232,39 +232,6 @@ TEST(Access, WhatWasWithdrawnOrRemovedStaysSoAfterARestoreOnOtherMachines) {
   }
 }
 
-// The backup has the token as valid, and the workers remember that it was revoked.
-Task<> RevokeATokenWithARole(std::string role, Cluster& cluster, ApiClient& admin) {
-  const json team{{"name", "t"}, {"role", role}};
-  const std::string revoked = co_await TokenFrom(admin, "/v1/teams", team);
-  const std::string kept = co_await TokenFrom(admin, "/v1/teams/t/tokens", json::object());
-  ApiClient former(cluster.client, OneCoordinator(cluster, 0, revoked));
-  ApiClient present(cluster.client, OneCoordinator(cluster, 0, kept));
-  co_await former.Get("/v1/healing");
-  json step = co_await admin.Get("/v1/backup");
-  co_await admin.Delete("/v1/teams/t/tokens/" + TokenId(HashOfToken(revoked)));
-  EXPECT_TRUE((co_await Try(former.Get("/v1/healing"))).Is(ErrorKind::kDenied));
-
-  cluster.etcd.process.Kill();
-  MemoryMetaStore empty(cluster.etcd.process);
-  std::swap(cluster.etcd.store, empty);
-  co_await cluster.client.Sleep(10s);
-  step.erase("eshuf_backup");
-  step["last"] = true;
-  const HttpRequest restore{.method = "POST", .path = "/v1/restore", .body = step.dump()};
-  co_await admin.Send(restore, 30s);
-  EXPECT_TRUE((co_await Try(present.Get("/v1/healing"))).Is(ErrorKind::kDenied));
-  const json keep{{"keep_access", true}};
-  co_await admin.Post("/v1/teams/t/confirm", keep);
-  EXPECT_TRUE((co_await Try(former.Get("/v1/healing"))).Is(ErrorKind::kDenied));
-  EXPECT_TRUE((co_await Try(present.Get("/v1/healing"))).ok());
-}
-
-TEST(Access, ARestoreBringsBackNoRevokedTokenOfAMonitorOrAnAdministrator) {
-  for (const char* role : {"monitor", "admin"}) {
-    EXPECT_EQ(Play(1, {.machines = 3}, std::bind_front(RevokeATokenWithARole, role)).violation, "");
-  }
-}
-
 // The coordinators lose power between the announcement and the return of etcd's quorum. The last of
 // them comes back only after the confirmation.
 Task<> ForceEtcdToStart(Cluster& cluster, ApiClient& admin) {

@@ -222,11 +222,7 @@ Task<> Users::Submit(Job& job) {
     excluded[datasets_[dataset].name] = NumberSet::Of(numbers);
   }
   request.update(co_await SendExclusions(api_, excluded));
-  // A job that is still queued at the second request has its priority raised.
-  const int64_t priority = static_cast<int64_t>(job.plan.epoch + names.size()) % 3 - 1;
-  request["priority"] = priority;
   const nlohmann::json first = co_await PostJob(request);
-  request["priority"] = priority + 1;
   const nlohmann::json again = co_await PostJob(request);
   if (first.at("job") != again.at("job") && !MayFail(first.at("job"))) {
     world_->Fail("one request made two jobs");

@@ -20,7 +20,7 @@ Match: TypeAlias = dict[str, Any]
 AMOUNTS = {"weights", "size", "records", "max_repeat"}  # These come down to repeats.
 # These change no epoch.
 _KEEPING = frozenset(
-    {"run", "keep_last", "expire_after_seconds", "spare", "several_sets", "new_sources", "priority"}
+    {"run", "keep_last", "expire_after_seconds", "spare", "several_sets", "new_sources"}
 )
 
 

@@ -56,18 +56,6 @@ def test_it_takes_the_users_secrets_and_leaves_a_pools_size_to_an_autoscaler():
     assert "replicas" not in objects["StatefulSet", "my-spot"]["spec"]
 
 
-def test_prometheus_scrapes_the_metadata_hosts_with_the_given_token():
-    assert ("PodMonitor", "my") not in render()
-    objects = render("monitoring.tokenSecret=watch", "monitoring.labels.release=p")
-    monitor, hosts = objects["PodMonitor", "my"], objects["StatefulSet", "my-meta"]
-    assert monitor["metadata"]["labels"]["release"] == "p"
-    assert monitor["spec"]["selector"] == hosts["spec"]["selector"]
-    (endpoint,) = monitor["spec"]["podMetricsEndpoints"]
-    assert endpoint["port"] == pod_of(objects, "meta")["containers"][0]["ports"][0]["name"]
-    assert endpoint["authorization"] == {"credentials": {"name": "watch", "key": "token"}}
-    assert endpoint["tlsConfig"]["ca"]["secret"]["name"] == "my-tls"
-
-
 @pytest.mark.parametrize(
     ("settings", "path", "scheme"),
     [([], "/readyz", "HTTPS"), (["copies=1", "tls.enabled=false"], "/healthz", "HTTP")],

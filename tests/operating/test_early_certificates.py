@@ -1,8 +1,6 @@
-"""Certificates that begin later, are not trusted, or are renewed."""
+"""A certificate that begins later."""
 
-import contextlib
 import datetime
-import ssl
 
 from cryptography import x509
 from cryptography.hazmat.primitives import serialization
@@ -41,34 +39,6 @@ def test_health_names_a_certificate_that_is_not_yet_valid(make_nodes, tmp_path):
     nodes.await_workers(2)
     nodes.await_problem("certificate_early")
     assert nodes.attempt("health").returncode != 0
-
-
-def test_a_node_takes_up_a_renewed_certificate_once_its_key_is_there(make_nodes, tmp_path):
-    nodes, renewal = make_nodes(named=1), tmp_path / "renewal"
-    host = nodes.host(0)
-    renewal.mkdir()
-    new_certificate, new_key = make_certificate(renewal, host)
-    certificate, key = make_certificate(tmp_path, host)
-    valid_from_tomorrow(certificate, key)
-    old, new = certificate.read_text(), new_certificate.read_text()
-    nodes.launch(0, "--tls-cert", certificate, "--tls-key", key)
-    nodes.environment |= {
-        "ESHUF_URL": f"https://{host}:7400",
-        "SSL_CERT_FILE": str(new_certificate),
-    }
-
-    def shown():
-        with contextlib.suppress(OSError):
-            return {ssl.get_server_certificate((host, port)) for port in (7400, 7405)}
-
-    wait_until(lambda: shown() == {old}, "both ports serve")
-    log = nodes.folder / "n0.log"
-    certificate.write_text(new)
-    wait_until(lambda: log.read_text().count("certificate_unusable") >= 2, "both have looked")
-    assert shown() == {old}
-    new_key.replace(key)
-    wait_until(lambda: shown() == {new}, "both ports have the new one")
-    wait_until(lambda: nodes.attempt("health").returncode == 0, "health knows it")
 
 
 def test_a_command_outlasts_an_outage_beside_a_certificate_that_it_does_not_trust(

@@ -15,12 +15,6 @@ tls:
   # Without one, the chart makes an authority and a certificate for ten years.
   existingSecret: ""
 
-monitoring:
-  # A Secret with a monitor's token under `token`. With one, the chart adds a PodMonitor.
-  tokenSecret: ""
-  # For the PodMonitor, if your Prometheus selects by labels.
-  labels: {}
-
 clusterDomain: cluster.local
 
 # Copies of each epoch. Datasets get one more.

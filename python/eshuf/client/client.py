@@ -30,7 +30,6 @@ _ANSWER_SECONDS = 5
 class JobOptions(TypedDict, total=False):
     shards: int
     run: str
-    priority: int
     keep_last: int
     expire_after_seconds: int
     spare: bool

@@ -36,7 +36,6 @@ struct Arguments {
   std::optional<uint64_t> shards;
   std::optional<uint64_t> expire_after_seconds;
   std::optional<uint64_t> keep_last;
-  std::optional<int32_t> priority;
   std::optional<std::string> run;
   uint64_t limit = 100;
   MixRequest mix;
@@ -51,18 +50,11 @@ struct Arguments {
 
 std::string PathOf(const std::string& job) { return "/v1/jobs/" + PercentEncode(job); }
 
-// The wait is in whole seconds, so one may be a mere tick of the clock.
-std::string TimeTaken(const Json& job) {
-  const std::string took = fmt::format("took {:.2f} s", job.value("seconds", 0.0));
-  const int64_t queued = job.value("seconds_queued", int64_t{0});
-  return queued > 1 ? fmt::format("waited {} s, then {}", queued, took) : took;
-}
-
 // How far it is, or why it waits or failed.
 std::string Remark(const Json& job) {
   if (job.contains("error")) return job["error"];
   if (job.contains("waiting_for")) return "waiting for " + TextAt(job, "waiting_for");
-  if (job["state"] == "committed") return TimeTaken(job);
+  if (job["state"] == "committed") return fmt::format("took {:.2f} s", job.value("seconds", 0.0));
   if (HasEnded(job)) return "";
   std::string text =
       fmt::format("{}, {:.0f}%", TextAt(job, "phase"), 100 * job.value("progress", 0.0));
@@ -121,7 +113,6 @@ Task<Json> Submit(ApiClient& api, const Arguments& arguments) {
   if (arguments.no_spare) request["spare"] = false;
   if (arguments.for_export) request["for_export"] = true;
   if (arguments.keep_last) request["keep_last"] = *arguments.keep_last;
-  if (arguments.priority) request["priority"] = *arguments.priority;
   if (arguments.run) request["run"] = *arguments.run;
   if (arguments.several_sets) request["several_sets"] = true;
   if (arguments.expire_after_seconds) {
@@ -221,9 +212,6 @@ void ShowStatus(const Json& job) {
                                FormatSize(slow["speed"]), FormatSize(pace->at("median_speed")))});
     }
   }
-  if (job.contains("priority")) rows.push_back({"priority", TextAt(job, "priority")});
-  if (job.contains("seconds_queued"))
-    rows.push_back({"queued", TextAt(job, "seconds_queued") + " s"});
   for (const Json& phase : job.value("phases", Json::array())) {
     rows.push_back({phase["phase"], fmt::format("{:.3f} s", phase.value("seconds", 0.0))});
   }
@@ -277,10 +265,6 @@ void AddSubmit(CLI::App& app, const std::shared_ptr<Arguments>& arguments) {
                   "The run that this epoch belongs to; by default one for each seed, datasets "
                   "and mixture")
       ->type_name("NAME");
-  submit
-      .add_option("--priority", arguments->priority,
-                  "Its place among the team's jobs, higher first; by default 0")
-      ->type_name("N");
   submit.add_flag("--several-sets", arguments->several_sets,
                   "Take all datasets, even if some were loaded from the same files");
   AddMixOptions(submit, arguments->mix);

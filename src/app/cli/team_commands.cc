@@ -25,8 +25,6 @@ struct Arguments {
   std::optional<std::string> stored_max;
   std::optional<uint64_t> jobs_max;
   std::optional<uint64_t> rate_max;
-  std::optional<uint64_t> weight;
-  std::optional<std::string> role;
   bool read_only = false;
   std::string label;
   std::optional<uint64_t> expire_after_seconds;
@@ -48,8 +46,6 @@ Json SettingsOf(const Arguments& arguments) {
   if (arguments.stored_max) settings["stored_bytes_max"] = ParseSize(*arguments.stored_max);
   if (arguments.jobs_max) settings["jobs_max"] = *arguments.jobs_max;
   if (arguments.rate_max) settings["requests_per_second_max"] = *arguments.rate_max;
-  if (arguments.weight) settings["weight"] = *arguments.weight;
-  if (arguments.role) settings["role"] = *arguments.role;
   return settings;
 }
 
@@ -130,7 +126,6 @@ void ShowToken(const Json& issued) {
 void ShowTeam(const Json& team) {
   PrintTable({{"team", team["name"]},
               {"roots", Joined(team["roots"], "none")},
-              {"weight", TextAt(team, "weight")},
               {"quota of bytes", StoredMax(team)},
               {"quota of jobs", JobsMax(team)},
               {"requests a second", TextAt(team, "requests_per_second_max")}});
@@ -138,11 +133,11 @@ void ShowTeam(const Json& team) {
 
 void ShowTeams(const Json& listing) {
   std::vector<std::vector<std::string>> rows = {
-      {"TEAM", "STORED", "QUOTA", "JOBS", "QUOTA", "WEIGHT", "ROLE", "STATE", "ROOTS"}};
+      {"TEAM", "STORED", "QUOTA", "JOBS", "QUOTA", "STATE", "ROOTS"}};
   for (const Json& team : listing["teams"]) {
     rows.push_back({team["name"], FormatSize(team["stored_bytes"]), StoredMax(team),
-                    TextAt(team, "jobs"), JobsMax(team), TextAt(team, "weight"),
-                    TextAt(team, "role"), team.value("closed", false) ? "closed" : "open",
+                    TextAt(team, "jobs"), JobsMax(team),
+                    team.value("closed", false) ? "closed" : "open",
                     Joined(team["roots"], "none")});
   }
   PrintTable(rows);
@@ -224,10 +219,6 @@ CLI::App& TakeSettings(CLI::App& command, Arguments& arguments) {
       .add_option("--max-rate", arguments.rate_max,
                   "Requests a second at each coordinator; by default 5000")
       ->transform(WholeNumber(0, UINT32_MAX));
-  command
-      .add_option("--weight", arguments.weight,
-                  "Its share of the workers among teams; by default 1")
-      ->transform(WholeNumber(1, UINT32_MAX));
   return command;
 }
 
@@ -248,10 +239,8 @@ void AddTeamCommands(CLI::App& app) {
   const auto add = [&](const char* name, const char* summary, auto ask, auto show) -> CLI::App& {
     return AddApiCommand(team, name, summary, arguments, ask, show);
   };
-  TakeSettings(add("add", "Add a team; prints its first token", Add, ShowToken), *arguments)
-      .add_option("--role", arguments->role, "What its tokens are for; by default member")
-      ->check(CLI::IsMember({"member", "monitor", "admin"}));
-  TakeSettings(add("set", "Change a team's roots, limits or weight", Set, ShowTeam), *arguments)
+  TakeSettings(add("add", "Add a team; prints its first token", Add, ShowToken), *arguments);
+  TakeSettings(add("set", "Change a team's roots or limits", Set, ShowTeam), *arguments)
       .add_flag("--no-roots", arguments->no_roots, "Take all its roots away")
       ->excludes("--root");
   add("list", "List teams with what they use", List, ShowTeams);

@@ -10,7 +10,6 @@
 #include "app/launch/etcd_hosts.h"
 #include "app/launch/etcd_stall.h"
 #include "app/launch/etcd_version.h"
-#include "app/launch/http_port.h"
 #include "app/launch/own_name.h"
 #include "app/launch/process_lock.h"
 #include "app/launch/process_main.h"
@@ -67,7 +66,7 @@ void CheckCanRun(Host& host, const Settings& settings) {
   for (uint32_t port = first; port < settings.first_worker_port + (2 * settings.workers); ++port) {
     auto listener =
         host.network().Listen(JoinAddress({settings.listen_host, static_cast<uint16_t>(port)}));
-    if (port == first) std::ignore = HttpPort(std::move(listener), settings);
+    if (port == first) WithTls(std::move(listener), settings);
   }
 }
 

@@ -15,7 +15,6 @@
 #include "app/launch/etcd_hosts.h"
 #include "app/launch/etcd_member.h"
 #include "app/launch/etcd_voters.h"
-#include "app/launch/http_port.h"
 #include "app/launch/machine.h"
 #include "app/launch/node.h"
 #include "app/launch/process_lock.h"
@@ -109,6 +108,11 @@ Task<> UntilToldToStop(RealHost& host) {
   alarm(kStopSecondsMax);
 }
 
+CertificateState CertificateOf(const Settings& settings) {
+  if (settings.tls_key_file.empty()) return {};
+  return InspectCertificate(ReadSmallFile(settings.tls_certificate_file), settings.advertised_host);
+}
+
 Task<> Work(Host& host, Disk& disk, Listener& rpc, Listener& http, WorkerOptions options) {
   co_await AwaitOwnCluster(host, disk, http, options);
   co_await RunWorker(host, disk, rpc, http, std::move(options));
@@ -129,8 +133,9 @@ void RunWorkerProcess(Process& process, const LaunchFolder& folder) {
     return JoinAddress({settings.advertised_host, SplitAddress(listener.address()).port});
   };
   const auto rpc = listen(0);
-  HttpPort http(listen(1), settings);
+  const auto http = WithTls(listen(1), settings);
   const std::vector<std::string> ips = Resolve(settings.advertised_host);
+  const CertificateState certificate = CertificateOf(settings);
   const std::string first_name =
       folder.FirstNamePrefix().value_or("") + ProcessId{Role::kWorker, process.index}.Name();
   bool published = false;
@@ -154,7 +159,6 @@ void RunWorkerProcess(Process& process, const LaunchFolder& folder) {
     heartbeat.set_network_mark(network_mark);
     heartbeat.set_machine_is_given(settings.machine_is_given);
     if (first_name != process.name) heartbeat.set_first_name(first_name);
-    const CertificateState& certificate = http.certificate();
     heartbeat.set_certificate_begins(certificate.begins);
     heartbeat.set_certificate_expires(certificate.expires);
     heartbeat.set_certificate_misnamed(certificate.misnamed);
@@ -170,15 +174,13 @@ void RunWorkerProcess(Process& process, const LaunchFolder& folder) {
                         .link_users = settings.workers,
                         .host_cores = CoresAllowed(),
                         .address = advertised(*rpc),
-                        .url = settings.UrlOf(advertised(http.listener())),
+                        .url = settings.UrlOf(advertised(*http)),
                         .report_usage = report};
   for (const std::string& base : settings.coordinators) {
     options.coordinators.push_back(AddressAt(base, kRpcPort));
   }
   const auto disk = OpenRealDisk(process.data, RoomForEtcd(process, folder));
-  Task<> serving =
-      Race(*host, Work(*host, *disk, *rpc, http.listener(), options), http.FollowRenewals(*host));
-  host->Run(Race(*host, std::move(serving), UntilToldToStop(*host)));
+  host->Run(Race(*host, Work(*host, *disk, *rpc, *http, options), UntilToldToStop(*host)));
 }
 
 void RunCoordinatorProcess(Process& process) {
@@ -191,22 +193,21 @@ void RunCoordinatorProcess(Process& process) {
                              .copies = settings.copies,
                              .has_nodes = !settings.local,
                              .address = AddressAt(base, kRpcPort),
-                             .address_of_worker = AddressOfWorker};
+                             .address_of_worker = AddressOfWorker,
+                             .certificate = CertificateOf(settings)};
   if (settings.forget_after_seconds != 0) options.forget_after = settings.forget_after_seconds * 1s;
   for (const std::string& each : settings.coordinators)
     options.all_addresses.push_back(AddressAt(each, kRpcPort));
   const auto host = RealHost::Make({.log_name = process.name});
   const auto rpc = host->network().Listen(settings.ListenAddress(options.address));
-  HttpPort http(host->network().Listen(settings.ListenAddress(base)), settings);
-  options.certificate = [&http] { return http.certificate(); };
+  const auto http = WithTls(host->network().Listen(settings.ListenAddress(base)), settings);
   process.lock.Publish(base);
   EtcdAccess etcd(*host, process.secret, settings.etcd);
   etcd.gateway.Prefer(process.index);
   EtcdMetaStore meta(etcd.gateway);
   const auto disk = OpenRealDisk(process.data);
   TaskGroup tasks(*host);
-  tasks.Spawn(RunCoordinator(*host, meta, *disk, *rpc, http.listener(), options));
-  tasks.Spawn(http.FollowRenewals(*host));
+  tasks.Spawn(RunCoordinator(*host, meta, *disk, *rpc, *http, options));
   tasks.Spawn(PromoteEtcdLearners(*host, etcd.gateway));
   tasks.Spawn(KeepRemovingUnlistedMembers(*host, etcd.gateway, settings.etcd));
   tasks.Spawn(KeepClearingSpaceAlarms(*host, etcd.gateway));
@@ -231,6 +232,13 @@ void RunEtcdProcess(Process& process) {
 }
 
 }  // namespace
+
+std::unique_ptr<Listener> WithTls(std::unique_ptr<Listener> plain, const Settings& settings) {
+  if (settings.tls_key_file.empty()) return plain;
+  return MakeTlsListener(std::move(plain),
+                         {.identity = {ReadSmallFile(settings.tls_certificate_file),
+                                       ReadSmallFile(settings.tls_key_file)}});
+}
 
 void RunProcess(const LaunchFolder& folder, ProcessId process, pid_t parent) {
   if (parent != 0) DieWith(parent);

@@ -14,4 +14,7 @@ namespace eshuf {
 // Unless `parent` is 0, it dies with that process.
 void RunProcess(const LaunchFolder& folder, ProcessId process, pid_t parent);
 
+// `plain` under TLS, if the settings name a certificate.
+std::unique_ptr<Listener> WithTls(std::unique_ptr<Listener> plain, const Settings& settings);
+
 }  // namespace eshuf

@@ -135,22 +135,15 @@ class TlsNetwork final : public Network {
   std::string name_;
 };
 
-Context ServerContext(const TlsServerOptions& options) {
-  Context context = NewContext(TLS_server_method());
-  Present(context, options.identity);
-  if (options.client_ca_pem.empty()) return context;
-  Trust(context, options.client_ca_pem);
-  SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-  return context;
-}
-
-class OpenSslListener final : public TlsListener {
+class TlsListener final : public Listener {
  public:
-  OpenSslListener(std::unique_ptr<Listener> plain, const TlsServerOptions& options)
-      : plain_(std::move(plain)), context_(ServerContext(options)) {}
-
-  // Open sessions hold a reference to their context.
-  void Renew(const TlsServerOptions& options) override { context_ = ServerContext(options); }
+  TlsListener(std::unique_ptr<Listener> plain, const TlsServerOptions& options)
+      : plain_(std::move(plain)), context_(NewContext(TLS_server_method())) {
+    Present(context_, options.identity);
+    if (options.client_ca_pem.empty()) return;
+    Trust(context_, options.client_ca_pem);
+    SSL_CTX_set_verify(context_.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  }
 
   Task<std::unique_ptr<Stream>> Accept() override {
     std::unique_ptr<Stream> plain = co_await plain_->Accept();
@@ -192,9 +185,9 @@ std::unique_ptr<Network> MakeTlsNetwork(Network& plain, const TlsClientOptions& 
   return std::make_unique<TlsNetwork>(plain, options);
 }
 
-std::unique_ptr<TlsListener> MakeTlsListener(std::unique_ptr<Listener> plain,
-                                             const TlsServerOptions& options) {
-  return std::make_unique<OpenSslListener>(std::move(plain), options);
+std::unique_ptr<Listener> MakeTlsListener(std::unique_ptr<Listener> plain,
+                                          const TlsServerOptions& options) {
+  return std::make_unique<TlsListener>(std::move(plain), options);
 }
 
 }  // namespace eshuf

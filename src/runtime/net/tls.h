@@ -40,16 +40,10 @@ CertificateState InspectCertificate(const std::string& certificate_pem, const st
 // certificate is not trusted. `plain` must outlive it. Throws kInvalid for unusable PEM.
 std::unique_ptr<Network> MakeTlsNetwork(Network& plain, const TlsClientOptions& options);
 
-class TlsListener : public Listener {
- public:
-  // For connections from now on. Throws kInvalid for unusable PEM, and then changes nothing.
-  virtual void Renew(const TlsServerOptions& options) = 0;
-};
-
 // Accept returns at once; the handshake happens within a stream's first reads and writes,
 // which one task must make alone.
 // Throws kInvalid for unusable PEM.
-std::unique_ptr<TlsListener> MakeTlsListener(std::unique_ptr<Listener> plain,
-                                             const TlsServerOptions& options);
+std::unique_ptr<Listener> MakeTlsListener(std::unique_ptr<Listener> plain,
+                                          const TlsServerOptions& options);
 
 }  // namespace eshuf

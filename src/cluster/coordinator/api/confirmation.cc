@@ -88,14 +88,6 @@ Task<std::optional<json>> TryToOpen(CoordinatorContext& coordinator, const ApiCa
   co_await catalog.teams.PartKeptTokensFromMakers();
   StoredTeam team = co_await catalog.teams.Get(name);
   const bool was_removed = catalog.teams.WasRemoved(team.record);
-  // Such a team has no data to get back, and its name may have passed to an ordinary team since.
-  if (was_removed && team->role() != pb::TeamRecord::MEMBER) {
-    throw Error(ErrorKind::kConflict,
-                "team {0} was removed after the backup, and its role does not come back: run "
-                "`eshuf team rm {0}`, and add it again if it is needed",
-                name);
-  }
-  NewToken token = MakeToken(coordinator, call, team.record);
   const Event event{
       .by = call.actor(),
       .team = name,
@@ -110,6 +102,9 @@ Task<std::optional<json>> TryToOpen(CoordinatorContext& coordinator, const ApiCa
   const bool keeps_access = keep_access && !was_removed;
   if (!keeps_access && !co_await catalog.teams.EndAccess(team, opening)) co_return std::nullopt;
 
+  pb::TokenRecord record;
+  record.set_team(name);
+  NewToken token = MakeToken(coordinator, call, record);
   token.answer["kept_access"] = keeps_access;
   token.answer["silent_workers"] = SilentWorkers(coordinator.fleet.membership, heard);
   opening = catalog.events.Note(token.event, std::move(opening));

@@ -79,7 +79,7 @@ class Look {
     Racks();
     Machines();
     ProblemWith(problems::kCertificateExpired,
-                "processes whose TLS certificate has expired; renew it", expired_);
+                "processes whose TLS certificate has expired; renew it and restart them", expired_);
     ProblemWith(problems::kCertificateEarly, "processes whose TLS certificate is not yet valid",
                 early_);
     ProblemWith(problems::kCertificateMisnamed,

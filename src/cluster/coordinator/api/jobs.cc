@@ -66,10 +66,6 @@ nlohmann::json Describe(const Record& job) {
   }
   if (!IsActive(job))
     json.update({{"ended", job.ended()}, {"seconds", Rounded(job.run_seconds())}});
-  if (job.started() != 0 && job.state() != Record::QUEUED) {
-    json["seconds_queued"] = std::max<int64_t>(job.started() - job.submitted(), 0);
-  }
-  if (job.priority() != 0) json["priority"] = job.priority();
   for (const Record::Phase& phase : job.phases()) {
     json["phases"].push_back({{"phase", phase.name()}, {"seconds", Rounded(phase.seconds())}});
   }
@@ -248,11 +244,6 @@ class JobApi {
   Task<std::optional<StoredJob>> FindOrCreate(const Principal& caller, const nlohmann::json& body) {
     JobRequest request = co_await ReadJobRequest(*coordinator_, shared_files_, caller, body);
     if (std::optional<StoredJob> same = co_await jobs_->FindSame(request.job)) {
-      if (!caller.read_only && (*same)->state() == Record::QUEUED &&
-          (*same)->priority() < request.job.priority()) {
-        same = co_await Raise(caller, *std::move(same), request.job.priority());
-        if (!same) co_return std::nullopt;
-      }
       co_return co_await AddSubmitter(caller, *std::move(same));
     }
     if (caller.read_only)
@@ -260,15 +251,7 @@ class JobApi {
     co_return co_await Create(caller, std::move(request));
   }
 
-  // No value if the job has changed meanwhile, here and in the next.
-  Task<std::optional<StoredJob>> Raise(const Principal& caller, StoredJob job, int32_t priority) {
-    job.record.set_priority(priority);
-    job.record.set_turn(std::min(job->turn(), dispatcher_->NewTurn(job.record)));
-    std::optional<StoredJob> raised = co_await jobs_->Update(std::move(job), caller.fence);
-    if (raised) board_->Note(raised->record);
-    co_return raised;
-  }
-
+  // No value if the job has changed meanwhile.
   Task<std::optional<StoredJob>> AddSubmitter(const Principal& caller, StoredJob job) {
     const std::string token = TokenIdOf(caller);
     if (!IsActive(job.record) || caller.read_only || token == job->submitter() ||
@@ -302,7 +285,6 @@ class JobApi {
     job.set_copies(copies);
     job.set_fits_shard_names(true);
     job.set_team_id(caller.team.id());
-    job.set_team_weight(caller.team.weight());
     job.set_submitter(TokenIdOf(caller));
     job.set_submitted(coordinator_->host.UnixSeconds());
     job.set_holds_slot(caller.team.jobs_max() == 0);
@@ -405,10 +387,6 @@ class JobApi {
 
   [[nodiscard]] nlohmann::json Status(const Record& job, const pb::JobProgress& progress) const {
     nlohmann::json json = Describe(job);
-    if (job.state() == Record::QUEUED) {
-      json["seconds_queued"] =
-          std::max<int64_t>(coordinator_->host.UnixSeconds() - job.submitted(), 0);
-    }
     if (IsActive(job) && board_->closed_teams().contains(job.team())) {
       json["waiting_for"] = fmt::format("`eshuf team confirm {}`", job.team());
       return json;

@@ -22,14 +22,7 @@ nlohmann::json DescribeToken(std::string_view hash, const pb::TokenRecord& token
   return json;
 }
 
-NewToken MakeToken(CoordinatorContext& coordinator, const ApiCall& call, const pb::TeamRecord& team,
-                   pb::TokenRecord record) {
-  // Otherwise a further administrator could outlast the revocation of its own token.
-  if (team.role() == pb::TeamRecord::ADMIN && !call.caller.token_hash.empty()) {
-    throw Error(ErrorKind::kDenied, "only the token of `eshuf token` can make an administrator's");
-  }
-  record.set_team(team.name());
-  if (team.role() == pb::TeamRecord::MONITOR) record.set_read_only(true);
+NewToken MakeToken(CoordinatorContext& coordinator, const ApiCall& call, pb::TokenRecord record) {
   std::string seed = IdText(coordinator.host.Random());
   seed += IdText(coordinator.host.Random());
   const std::string hash = HashOfToken(TokenFrom(coordinator, call, seed));

@@ -19,9 +19,7 @@ struct NewToken {
 };
 
 // Stores nothing.
-// Throws kDenied if the caller may not give that team a token.
-NewToken MakeToken(CoordinatorContext& coordinator, const ApiCall& call, const pb::TeamRecord& team,
-                   pb::TokenRecord record = {});
+NewToken MakeToken(CoordinatorContext& coordinator, const ApiCall& call, pb::TokenRecord record);
 
 // An answer is stored, so it has the token's seed in place of the token. This puts the token in.
 HttpResponse WithToken(CoordinatorContext& coordinator, const ApiCall& call, nlohmann::json answer);

@@ -1,6 +1,5 @@
 // /v1/teams: teams, their limits and their tokens.
 #include <algorithm>
-#include <boost/algorithm/string/case_conv.hpp>
 #include <limits>
 #include <map>
 #include <nlohmann/json.hpp>
@@ -22,40 +21,22 @@ namespace eshuf {
 namespace {
 
 constexpr uint64_t kJobsQuotaMax = 10'000;
-constexpr uint64_t kWeightMax = 1000;
 constexpr uint64_t kRateMax = 1'000'000;
 constexpr uint64_t kTokenSecondsMax = 100ULL * 365 * 24 * 3600;
 constexpr size_t kLabelBytesMax = 200;
 constexpr size_t kIdsInStoredAnswerMax = 10'000;  // So that it fits in a transaction.
 
-std::string RoleName(pb::TeamRecord::Role role) {
-  return boost::to_lower_copy(std::string(pb::TeamRecord::Role_Name(role)));
-}
-
-pb::TeamRecord::Role RoleNamed(const std::string& name) {
-  for (const auto role : {pb::TeamRecord::MEMBER, pb::TeamRecord::MONITOR, pb::TeamRecord::ADMIN}) {
-    if (RoleName(role) == name) return role;
-  }
-  throw Error(ErrorKind::kInvalid, "the role '{}' is not member, monitor or admin", name);
-}
-
 nlohmann::json Describe(const pb::TeamRecord& team) {
   return {{"name", team.name()},
-          {"role", RoleName(team.role())},
           {"roots", team.roots()},
           {"stored_bytes_max", team.stored_bytes_max()},
           {"jobs_max", team.jobs_max()},
-          {"weight", std::max(team.weight(), 1U)},
           {"requests_per_second_max", RequestsPerSecondMax(team)}};
 }
 
 // Changes what the body names, and nothing else. Returns as SetGrants does.
 Task<MetaTransaction> ApplySettings(const nlohmann::json& body, pb::TeamRecord& team, Host& host) {
-  CheckFields(body, {"name", "roots", "stored_bytes_max", "jobs_max", "requests_per_second_max",
-                     "weight", "role"});
-  if (body.contains("role") && RoleNamed(body["role"]) != team.role()) {
-    throw Error(ErrorKind::kInvalid, "a team's role cannot change: add another team");
-  }
+  CheckFields(body, {"name", "roots", "stored_bytes_max", "jobs_max", "requests_per_second_max"});
   MetaTransaction ended;
   if (auto roots = TextsField(body, "roots")) {
     co_await host.Offload([&] {
@@ -67,7 +48,6 @@ Task<MetaTransaction> ApplySettings(const nlohmann::json& body, pb::TeamRecord& 
       NumberField(body, "stored_bytes_max", 0, std::numeric_limits<int64_t>::max())
           .value_or(team.stored_bytes_max()));
   team.set_jobs_max(NumberField(body, "jobs_max", 0, kJobsQuotaMax).value_or(team.jobs_max()));
-  team.set_weight(NumberField(body, "weight", 1, kWeightMax).value_or(team.weight()));
   team.set_requests_per_second_max(NumberField(body, "requests_per_second_max", 0, kRateMax)
                                        .value_or(team.requests_per_second_max()));
   co_return ended;
@@ -104,9 +84,10 @@ Task<HttpResponse> Add(CoordinatorContext& coordinator, const ApiCall& call) {
   if (auto earlier = co_await EarlierAnswer(coordinator.catalog.meta, call))
     co_return WithToken(coordinator, call, *earlier);
   StoredTeam team = NewTeam(coordinator.host, body.value("name", ""));
-  team.record.set_role(RoleNamed(body.value("role", "member")));
   co_await ApplySettings(body, team.record, coordinator.host);
-  NewToken token = MakeToken(coordinator, call, team.record);
+  pb::TokenRecord first;
+  first.set_team(team->name());
+  NewToken token = MakeToken(coordinator, call, first);
   token.answer.update(Describe(team.record));
   MetaTransaction note = coordinator.catalog.events.Note(
       token.event, NoteTeam(coordinator, call, "team.added", team.record));
@@ -209,8 +190,8 @@ Task<HttpResponse> AddToken(CoordinatorContext& coordinator, const ApiCall& call
   if (const auto seconds = NumberField(body, "expire_after_seconds", 1, kTokenSecondsMax)) {
     token.set_expires(coordinator.clock().UnixSeconds() + static_cast<int64_t>(*seconds));
   }
-  // No token outlasts the team's token that made it.
-  if (const int64_t end = call.caller.admin ? 0 : call.caller.expires;
+  // No token outlasts the one that made it.
+  if (const int64_t end = call.caller.expires;
       end != 0 && (token.expires() == 0 || token.expires() > end)) {
     token.set_expires(end);
   }
@@ -218,14 +199,13 @@ Task<HttpResponse> AddToken(CoordinatorContext& coordinator, const ApiCall& call
     co_return WithToken(coordinator, call, *earlier);
   Teams& teams = coordinator.catalog.teams;
   if (call.caller.admin && (co_await Try(teams.Get(token.team()))).Is(ErrorKind::kNotFound)) {
-    const StoredTeam again = NewTeam(coordinator.host, token.team());
-    co_await teams.Reinstate(again, NoteTeam(coordinator, call, "team.added", again.record));
+    const StoredTeam team = NewTeam(coordinator.host, token.team());
+    co_await teams.Reinstate(team, NoteTeam(coordinator, call, "team.added", team.record));
   }
-  const StoredTeam team = co_await teams.Get(token.team());
-  const NewToken made = MakeToken(coordinator, call, team.record, token);
+  const NewToken made = MakeToken(coordinator, call, token);
   co_await teams.AddToken(
       made.hash, made.record,
-      WithAnswer(call, made.answer, coordinator.catalog.events.Note(made.event)), team->role());
+      WithAnswer(call, made.answer, coordinator.catalog.events.Note(made.event)));
   co_return WithToken(coordinator, call, made.answer);
 }
 

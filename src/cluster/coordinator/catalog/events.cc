@@ -31,8 +31,7 @@ void KeepNewest(std::vector<MetaEntry>& entries, size_t count) {
 }  // namespace
 
 std::string TokenIdOf(const Principal& caller) {
-  return caller.admin && caller.token_hash.empty() ? std::string(kAdminTeam)
-                                                   : TokenId(caller.token_hash);
+  return caller.admin ? std::string(kAdminTeam) : TokenId(caller.token_hash);
 }
 
 Event ClusterEvent(Actor by, std::string_view verb, std::string subject) {

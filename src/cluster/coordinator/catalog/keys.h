@@ -58,8 +58,8 @@ inline constexpr std::string_view kRemoved = "catalog/removed/";
 // is 2 with a mixture, 3 with starts or a holdout by content, 5 with exclusions or stops, and 7
 // with a holdout by a column. `token_bytes` is 0 unless its records are token documents. With
 // --after it has a hash of its request, and the ids of the jobs before it. It notes the recoding
-// with which it began, and once committed, whether a dataset of it has a source. From format 8 it
-// has its `priority`, its team's weight, when it `started`, and the hint `for_export`.
+// with which it began, and once committed, whether a dataset of it has a source. It may have the
+// hint `for_export`, which a reader can ignore.
 inline constexpr std::string_view kJobs = "catalog/job/";
 // ID: the job's team.
 inline constexpr std::string_view kJobTeams = "catalog/job-team/";
@@ -102,8 +102,7 @@ inline constexpr std::string_view kClosed = "catalog/board/closed/";
 // The bytes of disk reserved by all large jobs ever started.
 inline constexpr std::string_view kAdmission = "catalog/board/admission";
 
-// NAME: a TeamRecord. From format 8 it has a `weight` and a `role`, and the version 8 if its tokens
-// are monitors' or administrators'.
+// NAME: a TeamRecord.
 inline constexpr std::string_view kTeams = "catalog/team/";
 // HASH: a TokenRecord, by the token's SHA-256. A record without a team is that of a revoked token
 // or an ended grant. A token is also void if its `maker` is the hash of one that is revoked, or has

@@ -44,10 +44,6 @@ inline uint32_t VersionFor(const pb::CoordinatorRecord& one) {
   const bool is_earlier = one.version() != 0 && one.version() < kCoordinatorVersion;
   return is_earlier ? one.version() : kCoordinatorVersion;
 }
-// Readers before version 8 would let a monitor add data.
-inline uint32_t VersionFor(const pb::TeamRecord& team) {
-  return team.role() == pb::TeamRecord::MEMBER ? 1 : 8;
-}
 uint32_t VersionFor(const auto& /*record*/) { return 1; }
 
 // Few enough changes for one transaction.
@@ -62,8 +58,7 @@ struct Principal {
   int64_t team_revision = 0;
   bool admin = false;
   bool read_only = false;
-  bool monitor = false;    // A monitor sees the state of the whole cluster, and nothing else.
-  std::string token_hash;  // Empty for the token that follows from the secret.
+  std::string token_hash;  // Empty for the administrator.
   int64_t expires = 0;     // When the token does, in Unix seconds. 0 for never.
 
   std::set<std::string> closed_teams;  // Closed teams' shares do not count. See closed_teams.h.

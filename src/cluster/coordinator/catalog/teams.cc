@@ -133,12 +133,6 @@ MetaTransaction::Put TokenEntry(std::string_view hash, const pb::TokenRecord& to
 
 MetaTransaction::Put Revocation(std::string_view hash) { return TokenEntry(hash, {}); }
 
-pb::TeamRecord AdminTeam() {
-  pb::TeamRecord team;
-  team.set_name(std::string(kAdminTeam));
-  return team;
-}
-
 bool IsRevoked(const MetaEntry& token) { return Decode<pb::TokenRecord>(token)->team().empty(); }
 
 std::string HashOfKeptJobs(std::string_view token_id) {
@@ -235,14 +229,9 @@ Task<MetaTransaction> Teams::BeginGift(std::string name, MetaTransaction note) {
   co_return note;
 }
 
-Task<> Teams::AddToken(std::string hash, pb::TokenRecord token, MetaTransaction note,
-                       pb::TeamRecord::Role role) {
+Task<> Teams::AddToken(std::string hash, pb::TokenRecord token, MetaTransaction note) {
   for (;;) {
     MetaTransaction transaction = co_await BeginGift(token.team(), note);
-    if ((co_await Get(token.team()))->role() != role) {
-      throw Error(ErrorKind::kConflict, "team {} was replaced by one of another role",
-                  token.team());
-    }
     transaction.puts.push_back(TokenEntry(hash, token));
     if (co_await meta_->Commit(std::move(transaction))) co_return;
   }
@@ -264,14 +253,9 @@ Task<std::optional<Principal>> Teams::Identify(std::string hash) {
   if (!team) co_return std::nullopt;
   std::set<std::string> closed = co_await ListClosedTeams(*meta_);
   if (closed.contains(record.team())) co_return std::nullopt;
-  const pb::TeamRecord::Role role = team->record.role();
-  const bool admin = role == pb::TeamRecord::ADMIN && !record.read_only();
-  const bool monitor = role != pb::TeamRecord::MEMBER && !admin;
-  co_return Principal{.team = admin ? AdminTeam() : team->record,
+  co_return Principal{.team = team->record,
                       .team_revision = team->revision,
-                      .admin = admin,
-                      .read_only = record.read_only() || monitor,
-                      .monitor = monitor,
+                      .read_only = record.read_only(),
                       .token_hash = hash,
                       .expires = record.expires(),
                       .closed_teams = std::move(closed),

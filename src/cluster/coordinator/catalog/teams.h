@@ -27,9 +27,6 @@ bool IsRevoked(const MetaEntry& token);
 // Is revoked together with a token whose unfinished jobs are to go on.
 std::string HashOfKeptJobs(std::string_view token_id);
 
-// The team that all administrators act as. It has no stored record.
-pb::TeamRecord AdminTeam();
-
 class Teams {
  public:
   explicit Teams(MetaStore& meta) : meta_(&meta), table_(meta) {}
@@ -61,8 +58,7 @@ class Teams {
   Task<MetaTransaction> BeginGift(std::string name, MetaTransaction note);
 
   // Throws kNotFound if there is no such team.
-  Task<> AddToken(std::string hash, pb::TokenRecord token, MetaTransaction note = {},
-                  pb::TeamRecord::Role role = pb::TeamRecord::MEMBER);
+  Task<> AddToken(std::string hash, pb::TokenRecord token, MetaTransaction note = {});
 
   // Who holds the token with this hash. No value if it is unknown, if it or its maker is revoked,
   // or if its team is closed. It may have expired. Throws kUnavailable during a restore.

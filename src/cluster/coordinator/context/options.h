@@ -31,8 +31,7 @@ struct CoordinatorOptions {
   std::function<std::string(const std::string& name)> address_of_worker =
       [](const std::string& /*name*/) { return ""; };
 
-  // Of the API. It changes when the certificate is renewed.
-  std::function<CertificateState()> certificate = [] { return CertificateState(); };
+  CertificateState certificate;  // Of the API.
 
   // Of datasets and documents. What was stored with a higher number of `copies` keeps that, so that
   // one host's mistaken flag deletes nothing.

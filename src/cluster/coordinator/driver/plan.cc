@@ -72,8 +72,7 @@ void PlanWaves(Fleet fleet, std::span<WorkerSurvey> surveys, Plan& plan) {
     return !survey.found.running().empty() || !survey.found.runs().empty() ||
            (survey.found.waves().count() > 0 && !survey.found.segments().empty());
   });
-  const uint64_t bytes_ahead = fleet.scheduler.wave_line().BytesAhead(
-      plan.job.team(), fleet.scheduler.JobPriorityOf(JobId(plan.job.owner())));
+  const uint64_t bytes_ahead = fleet.scheduler.wave_line().BytesLeft();
   const bool is_wanted = begun != surveys.end()
                              ? begun->found.waves().count() > 0
                              : IsWorthWaves(plan.job, plan.slots.sizes(), plan.sizing, bytes_ahead);

@@ -74,47 +74,6 @@ TEST_F(TaskSlots, TeamsGetEqualBytesAndGainNothingByMoreJobsOrAnEarlierStart) {
   EXPECT_EQ(younger.tasks_waiting, 10'000);
 }
 
-TEST_F(TaskSlots, TeamsGetBytesByTheirWeights) {
-  cluster_.scheduler.SetTeamWeight("heavy", 3);
-  const Scheduler::Bid& heavy = Bid("heavy", 10'000, 300);
-  Bid("light", 10'000, 300);
-  const size_t waiting = heavy.tasks_waiting;
-  End(1000);
-  EXPECT_NEAR(waiting - heavy.tasks_waiting, 750, 10);
-}
-
-TEST_F(TaskSlots, AnUrgentJobGetsAllOfItsTeamsSlotsAndNoMore) {
-  const Scheduler::Bid& older = Bid("a", 10'000);
-  const Scheduler::Bid& other = Bid("b", 10'000);
-  Scheduler::Bid& urgent = Bid("a", 10'000);
-  urgent.job_priority = 1;
-  const size_t waiting = older.tasks_waiting;
-  End(1000);
-  EXPECT_EQ(older.tasks_waiting, waiting);
-  EXPECT_NEAR(10'000 - urgent.tasks_waiting, 500, 10);
-  EXPECT_NEAR(10'000 - other.tasks_waiting, 500, 10);
-}
-
-TEST(WaveLine, AnUrgentJobTakesItsTeamsFirstWaitingPlace) {
-  WaveLine line;
-  std::list<WaveLine::Place> places;
-  for (const auto& [team, priority] :
-       {std::pair("a", 0), {"b", 0}, {"a", 0}, {"b", 0}, {"a", 0}, {"a", 1}, {"a", 1}}) {
-    WaveLine::Place& place = places.emplace_back();
-    place.team = team;
-    place.job_priority = priority;
-    place.bytes_left = places.size();
-    line.Join(place);
-  }
-  EXPECT_EQ(line.BytesAhead("a", 2), 1 + 2);
-  EXPECT_EQ(line.BytesAhead("c", 2), 28);
-  for (const uint64_t expected : {1, 2, 6, 4, 7, 3, 5}) {
-    const auto first = std::ranges::find(places, expected, &WaveLine::Place::bytes_left);
-    ASSERT_TRUE(line.IsFirst(*first)) << expected;
-    places.erase(first);
-  }
-}
-
 TEST_F(TaskSlots, ASmallJobWaitsForNoLargeOne) {
   Bid("a", 100);
   EXPECT_EQ(Bid("b", kWorkers, 1, Priority::kInteractive).tasks_waiting, 0);

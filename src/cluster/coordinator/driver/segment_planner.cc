@@ -49,7 +49,6 @@ SegmentPlanner::SegmentPlanner(Fleet fleet, JobWorkers& job_workers, Attempts& a
       forecaster_(fleet, job_workers, attempts, sizing, job, cells_wanted_, cell_bytes) {
   for (const CellRange range : goal_.ranges) task_cells_ = std::max(task_cells_, range.size());
   bid_.team = job.team();
-  bid_.job_priority = fleet.scheduler.JobPriorityOf(JobId(job.owner()));
   bid_.priority = fleet.host.priority();
   bid_.tasks_at_once = sizing.order_tasks_at_once;
   bid_.task_bytes = static_cast<uint64_t>(cell_bytes * task_cells_);

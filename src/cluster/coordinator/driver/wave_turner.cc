@@ -18,8 +18,6 @@ constexpr FixedDuration kPauseForEachTask = 20us;
 WaveTurner::WaveTurner(Fleet fleet, const pb::ExchangeJob& job, Attempts& attempts,
                        RunPlanner& runs, SegmentPlanner& segments)
     : fleet_(fleet), job_(&job), attempts_(&attempts), runs_(&runs), segments_(&segments) {
-  place_.team = job.team();
-  place_.job_priority = fleet.scheduler.JobPriorityOf(JobId(job.owner()));
   place_.bytes_left = job.bytes();
   WaveLine& line = fleet.scheduler.wave_line();
   if (attempts.Count(pb::TaskId::ORDER) > 0) {

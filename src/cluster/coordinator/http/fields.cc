@@ -29,16 +29,6 @@ std::optional<uint64_t> NumberField(const nlohmann::json& body, std::string_view
   return field->get<uint64_t>();
 }
 
-std::optional<int32_t> SignedField(const nlohmann::json& body, std::string_view name, int32_t least,
-                                   int32_t most) {
-  const auto field = body.find(name);
-  if (field == body.end() || field->is_null()) return std::nullopt;
-  if (!field->is_number_integer() || field->get<double>() < least || field->get<double>() > most) {
-    throw Error(ErrorKind::kInvalid, "{} must be a whole number from {} to {}", name, least, most);
-  }
-  return field->get<int32_t>();
-}
-
 std::optional<bool> FlagField(const nlohmann::json& body, std::string_view name) {
   const auto field = body.find(name);
   if (field == body.end() || field->is_null()) return std::nullopt;

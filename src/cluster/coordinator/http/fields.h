@@ -17,8 +17,6 @@ void CheckFields(const nlohmann::json& body, std::initializer_list<std::string_v
 // No value if the field is missing or null.
 std::optional<uint64_t> NumberField(const nlohmann::json& body, std::string_view name,
                                     uint64_t least, uint64_t most);
-std::optional<int32_t> SignedField(const nlohmann::json& body, std::string_view name, int32_t least,
-                                   int32_t most);
 std::optional<bool> FlagField(const nlohmann::json& body, std::string_view name);
 std::optional<std::vector<std::string>> TextsField(const nlohmann::json& body,
                                                    std::string_view name);

@@ -28,7 +28,11 @@ Gatekeeper::Gatekeeper(Host& host, const ClusterClock& clock, Teams& teams, std:
       admin_token_(AdminToken(secret_)) {}
 
 Task<std::optional<Principal>> Gatekeeper::Identify(std::string token) {
-  if (SecretsEqual(token, admin_token_)) co_return Principal{.team = AdminTeam(), .admin = true};
+  if (SecretsEqual(token, admin_token_)) {
+    Principal admin{.admin = true};
+    admin.team.set_name(std::string(kAdminTeam));
+    co_return admin;
+  }
   if (!Issued(token)) co_return std::nullopt;
   co_return co_await HolderOf(HashOfToken(token));
 }

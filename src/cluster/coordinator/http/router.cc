@@ -73,14 +73,6 @@ bool NeedsRecord(std::string_view method, const std::vector<std::string>& patter
   return pattern.size() > 3 || (method == "POST" && pattern.back() == "jobs");
 }
 
-// Monitors see these as an administrator does. None shows a record, a token or an event.
-bool IsForMonitors(std::string_view method, const std::vector<std::string>& pattern) {
-  constexpr std::array kPaths{"/v1",          "/metrics",    "/v1/health", "/v1/healing",
-                              "/v1/capacity", "/v1/workers", "/v1/teams",  "/v1/datasets",
-                              "/v1/jobs",     "/v1/jobs/{}"};
-  return method == "GET" && std::ranges::count(kPaths, boost::join(pattern, "/")) > 0;
-}
-
 HttpResponse TooFast(const pb::TeamRecord& team) {
   const std::string rate = std::to_string(RequestsPerSecondMax(team));
   const Error why(codes::kRateLimit, "team {} is past its {} requests a second", team.name(), rate);
@@ -194,13 +186,7 @@ Task<HttpResponse> Router::Follow(const Route& route, ApiCall& call, Place& plac
     }
     call.caller = *caller;
     if (!Admit(*caller, route.access)) co_return TooFast(caller->team);
-    if (caller->monitor) {
-      if (!IsForMonitors(route.method, route.pattern)) {
-        throw Error(ErrorKind::kDenied, "a monitor's token shows only health, metrics and lists");
-      }
-      call.caller.admin = true;
-    }
-    if (route.access == Access::kAdmin && !call.caller.admin) {
+    if (route.access == Access::kAdmin && !caller->admin) {
       throw Error(codes::kNeedsAdmin, "this needs an administrator's token");
     }
     if (route.access == Access::kWrite && caller->read_only) {

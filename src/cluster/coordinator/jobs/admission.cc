@@ -6,7 +6,6 @@
 #include <numeric>
 #include <set>
 #include <string_view>
-#include <tuple>
 #include <utility>
 
 #include "cluster/coordinator/driver/replicator.h"
@@ -46,35 +45,6 @@ constexpr uint64_t kDocumentBytesForEachShard = 16;
 constexpr size_t kCopiesTold = 8;  // More are judged as this many.
 
 bool IsRunning(const pb::JobRecord& job) { return job.state() == pb::JobRecord::RUNNING; }
-
-// Whether `other` is of the job's team, and is not passed by it.
-bool GoesBefore(const pb::JobRecord& other, const pb::JobRecord& job) {
-  return other.team() == job.team() && other.priority() >= job.priority();
-}
-
-// How far a job moves its team's turn on.
-uint64_t CostOf(const pb::JobRecord& job) {
-  return (BytesAsStored(job) + kJobCostBytes) / std::max(job.team_weight(), 1U);
-}
-
-// The queued jobs with the turns at which they are due, in that order.
-std::vector<Verdict> LineUp(JobQueue queue, ServedTurns served) {
-  std::vector<Verdict> line;
-  for (const pb::JobRecord* job : queue) {
-    if (!IsRunning(*job)) line.push_back({.job = job, .kind = Verdict::kBusy, .turn = job->turn()});
-  }
-  std::ranges::sort(line, {}, [](const Verdict& one) {
-    return std::tuple(-one.job->priority(), one.turn, one.job->id());
-  });
-  for (Verdict& one : line) {
-    const auto last = served.find(one.job->team());
-    if (last == served.end()) continue;
-    one.turn = last->second.turn = std::max(one.turn, last->second.turn + CostOf(*one.job));
-  }
-  std::ranges::sort(line, {},
-                    [](const Verdict& one) { return std::pair(one.turn, one.job->id()); });
-  return line;
-}
 
 // Copies cannot all go to the few machines that have the most room.
 std::vector<uint64_t> LargestOutputs(std::vector<uint64_t> room_by_machine) {
@@ -129,8 +99,7 @@ bool HasHeardOfAll(const Membership& membership) {
 class Room {
  public:
   Room(JobQueue queue, Capacity capacity) : capacity_(std::move(capacity)) {
-    for (const pb::JobRecord* job : queue) priorities_[job->team()].push_back(job->priority());
-    for (auto& [team, priorities] : priorities_) std::ranges::sort(priorities, std::greater());
+    for (const pb::JobRecord* job : queue) ++jobs_by_team_[job->team()];
   }
 
   void Admit(const pb::JobRecord& job) {
@@ -140,7 +109,7 @@ class Room {
 
   void CountAsWriting(const pb::JobRecord& job) { returning_bytes_ += BytesAsStored(job); }
 
-  Verdict::Kind Consider(const pb::JobRecord& job, bool is_ahead) {
+  Verdict::Kind Consider(const pb::JobRecord& job) {
     if (capacity_.workers == 0) return Verdict::kNoWorkers;
     // A job that needs someone to remove data holds up no others.
     if (job.disk_bytes() > capacity_.disk_free_bytes + returning_bytes_) return Verdict::kNoDisk;
@@ -151,7 +120,7 @@ class Room {
       if (copies == 0) return Verdict::kResting;
       if (!CopiesFit(job, copies, capacity_)) return Verdict::kNoDiskForCommit;
     }
-    if (held_ || !FitsWindow(job, is_ahead)) return Verdict::kBusy;
+    if (held_ || !FitsWindow(job)) return Verdict::kBusy;
     // One that fits when the running jobs have ended must not lose that space to later ones.
     held_ = job.disk_bytes() + reserved_bytes_ + capacity_.disk_promised_bytes >
             capacity_.disk_free_bytes;
@@ -163,10 +132,8 @@ class Room {
   // nothing of a far smaller one. So that much counts against it, and no size can keep another out.
   //
   // A team with nothing running may go beyond the window by half. Long queues would keep that
-  // filled too, so together they stay within the window. Neither rule counts the team's jobs of
-  // lower priority, unless the team `is_ahead` of its turn already.
-  bool FitsWindow(const pb::JobRecord& job, bool is_ahead) {
-    const int32_t counted_from = is_ahead ? INT32_MIN : job.priority();
+  // filled too, so together they stay within the window.
+  bool FitsWindow(const pb::JobRecord& job) {
     const uint64_t bytes = BytesAsStored(job) + kJobCostBytes;
     const uint64_t window =
         std::max(capacity_.work_bytes / (job.large() ? 1 : kSmallWindowsInLarge), kWindowBytesMin);
@@ -175,7 +142,7 @@ class Room {
     uint64_t of_long_queues = 0;
     bool has_none = true;
     for (const pb::JobRecord* other : running_) {
-      has_none &= other->team() != job.team() || other->priority() < counted_from;
+      has_none &= other->team() != job.team();
       const uint64_t other_bytes = BytesAsStored(*other) + kJobCostBytes;
       if (2 * other_bytes < bytes) continue;
       // Among small jobs, those that take seconds must not fill all places of those that do not.
@@ -183,10 +150,7 @@ class Room {
       const uint64_t counted =
           std::clamp(std::min(other_bytes, bytes), DivideUp(window, places), DivideUp(window, 2));
       in_flight += counted;
-      if (HasLongQueue(other->team(), other->priority()) &&
-          HasLongQueue(job.team(), counted_from)) {
-        of_long_queues += counted;
-      }
+      if (HasLongQueue(*other) && HasLongQueue(job)) of_long_queues += counted;
     }
     const bool fits = in_flight < window + (has_none ? window / 2 : 0) && of_long_queues < window &&
                       2 * bytes < least_refused_bytes_ && !teams_refused_.contains(job.team());
@@ -199,13 +163,12 @@ class Room {
     return false;
   }
 
-  [[nodiscard]] bool HasLongQueue(std::string_view team, int32_t least_priority) const {
-    const std::vector<int32_t>& priorities = priorities_.at(team);
-    return std::ssize(priorities) > kFewJobs && priorities[kFewJobs] >= least_priority;
+  [[nodiscard]] bool HasLongQueue(const pb::JobRecord& job) const {
+    return jobs_by_team_.at(job.team()) > kFewJobs;
   }
 
   Capacity capacity_;
-  std::map<std::string_view, std::vector<int32_t>> priorities_;  // By team, highest first.
+  std::map<std::string_view, ptrdiff_t> jobs_by_team_;
   std::vector<const pb::JobRecord*> running_;
   std::set<std::string_view> teams_refused_;
   uint64_t least_refused_bytes_ = UINT64_MAX;
@@ -282,53 +245,35 @@ uint64_t InputDiskBytes(std::span<const StoredDataset> inputs, uint32_t copies) 
 uint64_t NextTurn(JobQueue queue, const pb::JobRecord& job) {
   uint64_t after = 0;
   for (const pb::JobRecord* other : queue) {
-    if (IsRunning(*other) || GoesBefore(*other, job)) after = std::max(after, other->turn());
+    if (IsRunning(*other) || other->team() == job.team()) after = std::max(after, other->turn());
   }
-  return after + CostOf(job);
+  return after + BytesAsStored(job) + kJobCostBytes;
 }
 
-void NoteServed(JobQueue queue, ServedTurns& served) {
-  ServedTurns next;
+std::vector<Verdict> Judge(JobQueue queue, const Capacity& capacity) {
+  Room room(queue, capacity);
+  std::vector<const pb::JobRecord*> queued;
   for (const pb::JobRecord* job : queue) {
-    if (job->priority() != 0) next.try_emplace(job->team());
-    const auto known = served.find(job->team());
-    if (known != served.end() && known->second.jobs.contains(job->id())) {
-      next[job->team()].turn = known->second.turn;
+    if (IsRunning(*job)) {
+      room.Admit(*job);
+      room.CountAsWriting(*job);
+    } else {
+      queued.push_back(job);
     }
   }
-  for (const pb::JobRecord* job : queue) {
-    const auto team = next.find(job->team());
-    if (team == next.end()) continue;
-    team->second.jobs.insert(job->id());
-    if (IsRunning(*job)) team->second.turn = std::max(team->second.turn, job->turn());
-  }
-  served = std::move(next);
-}
-
-std::vector<Verdict> Judge(JobQueue queue, const Capacity& capacity, ServedTurns served) {
-  Room room(queue, capacity);
-  for (const pb::JobRecord* job : queue) {
-    if (!IsRunning(*job)) continue;
-    room.Admit(*job);
-    room.CountAsWriting(*job);
-  }
-  NoteServed(queue, served);
-  std::vector<Verdict> verdicts = LineUp(queue, served);
-  uint64_t first_waiting = UINT64_MAX;
-  for (size_t ahead = queue.size() - verdicts.size(); Verdict & verdict : verdicts) {
-    const auto team = served.find(verdict.job->team());
-    verdict.kind =
-        room.Consider(*verdict.job, team != served.end() && team->second.turn > first_waiting);
-    if (verdict.kind == Verdict::kBusy) first_waiting = std::min(first_waiting, verdict.turn);
-    verdict.ahead = ahead++;
-    if (verdict.kind == Verdict::kStart) room.Admit(*verdict.job);
+  std::ranges::sort(queued, {}, [](auto* job) { return std::pair(job->turn(), job->id()); });
+  std::vector<Verdict> verdicts;
+  size_t ahead = queue.size() - queued.size();
+  for (const pb::JobRecord* job : queued) {
+    verdicts.push_back({job, room.Consider(*job), ahead++});
+    if (verdicts.back().kind == Verdict::kStart) room.Admit(*job);
   }
   return verdicts;
 }
 
 Priority PriorityOf(const pb::JobRecord& job, JobQueue all) {
-  const auto counts = [&job](const pb::JobRecord* other) { return GoesBefore(*other, job); };
-  const bool awaited = !job.large() && std::ranges::count_if(all, counts) <= kFewJobs;
+  const auto of_team = [&job](const pb::JobRecord* other) { return other->team() == job.team(); };
+  const bool awaited = !job.large() && std::ranges::count_if(all, of_team) <= kFewJobs;
   return awaited ? Priority::kInteractive : Priority::kBatch;
 }
 

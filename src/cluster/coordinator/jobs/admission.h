@@ -5,15 +5,11 @@
 // a job's turn is its size added to the later of the turn now being served and its team's last one
 // (self-clocked fair queueing). So teams get equal shares of bytes, a small job passes a large one
 // of another team, and since the turn being served keeps rising, every job's turn comes.
-//
-// A team's weight divides its jobs' sizes. A job passes its team's queued jobs of lower priority,
-// whose turns move back by its size, so that other teams lose nothing by it.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
 #include <map>
-#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -72,17 +68,6 @@ using JobQueue = std::span<const pb::JobRecord* const>;
 
 uint64_t NextTurn(JobQueue queue, const pb::JobRecord& job);
 
-// For a team that uses priorities. The jobs that were passed still have their early turns in their
-// records, so this says how far it has been served. It holds while the team has jobs in the line.
-struct ServedTurn {
-  uint64_t turn = 0;        // Of the last job that it has started.
-  std::set<uint64_t> jobs;  // The jobs that it had when last seen.
-};
-using ServedTurns = std::map<std::string, ServedTurn>;
-
-// Call it whenever the line has changed.
-void NoteServed(JobQueue queue, ServedTurns& served);
-
 inline uint32_t TimesOutOfRoom(const pb::JobRecord& job) {
   return job.gave_way() - job.input_waits();
 }
@@ -101,15 +86,14 @@ struct Verdict {
 
   const pb::JobRecord* job;
   Kind kind;
-  size_t ahead;       // Jobs that run, or wait with an earlier turn.
-  uint64_t turn = 0;  // Later than its record says if it was passed. It starts with this one.
+  size_t ahead;  // Jobs that run, or wait with an earlier turn.
 };
 
 // Returns a verdict for each queued job, in order of turn.
-std::vector<Verdict> Judge(JobQueue queue, const Capacity& capacity, ServedTurns served = {});
+std::vector<Verdict> Judge(JobQueue queue, const Capacity& capacity);
 
 // A small job goes first in every queue, unless it is one of a long queue of its team's among
-// `all`. Jobs of lower priority do not count.
+// `all`.
 Priority PriorityOf(const pb::JobRecord& job, JobQueue all);
 
 // What the job waits for, for people.

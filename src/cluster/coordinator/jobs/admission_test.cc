@@ -14,10 +14,8 @@ namespace {
 // The line of large jobs, as a coordinator would keep it.
 class Admission : public testing::Test {
  protected:
-  const pb::JobRecord& Submit(const std::string& team, uint64_t gibibytes, int32_t priority = 0) {
+  const pb::JobRecord& Submit(const std::string& team, uint64_t gibibytes) {
     pb::JobRecord job;
-    job.set_priority(priority);
-    job.set_team_weight(weights_[team]);
     job.set_id(++last_id_);
     job.set_team(team);
     job.set_large(are_large_);
@@ -53,7 +51,6 @@ class Admission : public testing::Test {
 
   Capacity capacity_{.workers = 10, .work_bytes = 80 * kGiB, .disk_free_bytes = 1'000'000 * kGiB};
   std::list<const pb::JobRecord*> running_;
-  std::map<std::string, uint32_t> weights_;
   bool are_large_ = true;
 
  private:
@@ -64,20 +61,16 @@ class Admission : public testing::Test {
   }
 
   void StartWhatMay() {
-    for (const Verdict& verdict : Judge(Jobs(), capacity_, served_)) {
+    for (const Verdict& verdict : Judge(Jobs(), capacity_)) {
       if (verdict.kind != Verdict::kStart) continue;
-      auto* const job = const_cast<pb::JobRecord*>(verdict.job);
-      job->set_state(pb::JobRecord::RUNNING);
-      job->set_turn(verdict.turn);
-      running_.push_back(job);
+      const_cast<pb::JobRecord*>(verdict.job)->set_state(pb::JobRecord::RUNNING);
+      running_.push_back(verdict.job);
     }
-    NoteServed(Jobs(), served_);
   }
 
   std::list<pb::JobRecord> jobs_;
   std::map<uint64_t, uint64_t> done_;  // Bytes, by job.
   uint64_t last_id_ = 0;
-  ServedTurns served_;
 };
 
 TEST_F(Admission, ASweepLeavesRoomForOtherTeams) {
@@ -86,34 +79,6 @@ TEST_F(Admission, ASweepLeavesRoomForOtherTeams) {
   EXPECT_TRUE(Runs(Submit("a", 20)));
   EXPECT_TRUE(Runs(Submit("b", 20)));
   EXPECT_FALSE(Runs(Submit("c", 20)));
-}
-
-TEST_F(Admission, AnUrgentJobStartsBesideItsTeamsSweep) {
-  for (int i = 0; i < 50; ++i) Submit("sweep", 200, -1);
-  EXPECT_TRUE(Runs(Submit("sweep", 200)));
-}
-
-TEST_F(Admission, ATeamsQueuedJobsStartByPriorityAndThenByAge) {
-  for (int i = 0; i < 2; ++i) Submit("a", 200, 9);
-  for (const int32_t priority : {0, 2, -1, 2, 0}) Submit("a", 200, priority);
-  std::vector<uint64_t> ended;
-  while (!running_.empty()) ended.push_back(EndOne().id());
-  EXPECT_EQ(ended, (std::vector<uint64_t>{1, 2, 4, 6, 3, 7, 5}));
-}
-
-TEST_F(Admission, EverHigherPrioritiesTakeNothingFromOtherTeams) {
-  for (int i = 0; i < 600; ++i) Submit(std::to_string(i % 10), 200, i % 10 == 0 ? i : 0);
-  int theirs = 0;
-  for (int i = 0; i < 200; ++i) theirs += EndOne().team() == "0" ? 1 : 0;
-  EXPECT_NEAR(theirs, 20, 3);
-}
-
-TEST_F(Admission, TeamsGetBytesByTheirWeights) {
-  weights_["heavy"] = 3;
-  for (int i = 0; i < 200; ++i) Submit(i % 2 == 0 ? "heavy" : "light", 20);
-  int heavy = 0;
-  for (int i = 0; i < 80; ++i) heavy += EndOne().team() == "heavy" ? 1 : 0;
-  EXPECT_NEAR(heavy, 60, 4);
 }
 
 TEST_F(Admission, JobsThatEachKeepTheClusterBusyRunOneForEachTeam) {

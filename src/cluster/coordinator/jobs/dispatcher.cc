@@ -33,12 +33,6 @@ bool StandsAside(const Record& job) {
   return job.state() == Record::QUEUED && job.has_awaited() && !job.awaited().is_back();
 }
 
-Record AtItsTurn(const Verdict& verdict) {
-  Record job = *verdict.job;
-  job.set_turn(verdict.turn);
-  return job;
-}
-
 void DropRuns(Fleet fleet, JobId job, uint32_t cells_below) {
   pb::DropRuns request;
   request.set_job(job);
@@ -48,13 +42,12 @@ void DropRuns(Fleet fleet, JobId job, uint32_t cells_below) {
   }
 }
 
-// No value if the job is no longer as it was seen. It takes the turn of `seen`.
+// No value if the job is no longer as it was seen.
 Task<> ReadJob(Jobs& jobs, const Record& seen, std::optional<StoredJob>& job) {
   job = co_await jobs.Get(seen.team(), JobId(seen.id()));
   if (job && (job->record.state() != seen.state() || job->record.attempts() != seen.attempts())) {
     job.reset();
   }
-  if (job) job->record.set_turn(seen.turn());
 }
 
 }  // namespace
@@ -86,7 +79,7 @@ std::vector<Verdict> Dispatcher::JudgeAmongAll(JobQueue queue) {
   Capacity left = capacity();
   left.disk_promised_bytes =
       board_->BytesLatelyUnreserved() + promised_to(AllJobs()) - promised_to(queue);
-  return Judge(queue, left, queue.front()->large() ? served_large_ : served_small_);
+  return Judge(queue, left);
 }
 
 bool Dispatcher::IsMine(JobId job) const {
@@ -203,14 +196,8 @@ void Dispatcher::Place(Record& job) {
   if (job.large() || !presence_->IsFit(presence_->self())) return;
   queue.push_back(&job);
   for (const Verdict& verdict : JudgeAmongAll(queue)) {
-    if (verdict.job != &job || verdict.kind != Verdict::kStart) continue;
-    job.set_turn(verdict.turn);
-    MarkRunning(job);
+    if (verdict.job == &job && verdict.kind == Verdict::kStart) MarkRunning(job);
   }
-}
-
-uint64_t Dispatcher::NewTurn(const Record& job) const {
-  return NextTurn(job.large() ? LargeQueue() : SmallQueue(HeirOf(job)), job);
 }
 
 void Dispatcher::MarkRunning(Record& job) const {
@@ -218,7 +205,6 @@ void Dispatcher::MarkRunning(Record& job) const {
     const uint64_t records = job.has_mix() ? MixedRecordsPlausibleMax(job.mix()) : job.records();
     job.set_cells(ChooseCells(coordinator_->fleet.membership, records, BytesAsStored(job)));
   }
-  if (job.state() == Record::QUEUED) job.set_started(coordinator_->host.UnixSeconds());
   job.set_state(Record::RUNNING);
   job.set_driver(presence_->self());
   job.set_attempts(job.attempts() + 1);
@@ -270,11 +256,8 @@ void Dispatcher::Dispatch() {
     return TimesOutOfRoom(*job) == 0 || (!job->large() && HeirOf(*job) != presence_->self());
   });
   resuming_.Follow(mine);
-  const std::vector<const Record*> small = SmallQueue(presence_->self());
-  NoteServed(small, served_small_);
-  NoteServed(LargeQueue(), served_large_);
-  for (const Verdict& verdict : JudgeAmongAll(small)) {
-    if (verdict.kind == Verdict::kStart) Start(AtItsTurn(verdict));
+  for (const Verdict& verdict : JudgeAmongAll(SmallQueue(presence_->self()))) {
+    if (verdict.kind == Verdict::kStart) Start(*verdict.job);
   }
   StartLarge();
   ClearAfterThoseThatGaveWay();
@@ -332,7 +315,7 @@ Task<> Dispatcher::Recall(Record seen, bool was_away) {
   if (!job || !StandsAside(job->record)) co_return;
   job->record.mutable_awaited()->set_is_back(true);
   if (was_away) job->record.mutable_awaited()->clear_io_errors();
-  job->record.set_turn(NewTurn(seen));
+  job->record.set_turn(NextTurn(seen.large() ? LargeQueue() : SmallQueue(HeirOf(seen)), seen));
   job = co_await coordinator_->catalog.jobs.Update(*std::move(job));
   if (job) board_->Note(job->record);
 }
@@ -356,7 +339,7 @@ void Dispatcher::StartLarge() {
   if (!being_admitted_.empty()) return;
   for (const Verdict& verdict : JudgeAmongAll(LargeQueue())) {
     if (verdict.kind != Verdict::kStart || IsUnderWay(JobId(verdict.job->id()))) continue;
-    being_admitted_.push_back(AtItsTurn(verdict));
+    being_admitted_.push_back(*verdict.job);
   }
   if (being_admitted_.empty()) return;
   const std::pair offer(JobId(being_admitted_.front().id()), HeirOf(being_admitted_.front()));
@@ -430,9 +413,6 @@ Task<> Dispatcher::Drive(StoredJob job, std::vector<StoredDataset> inputs, Drive
            FormatSize(job->bytes()), job->attempts());
   JobStart start{.inputs = std::move(inputs),
                  .crowded = IsLarge(capacity(), BytesBesides(job.record))};
-  coordinator_->fleet.scheduler.SetTeamWeight(job->team(), job->team_weight());
-  Scheduler::JobPriority within_team{.job = id, .value = job->priority()};
-  coordinator_->fleet.scheduler.Add(within_team);
   const Priority priority = PriorityOf(job.record, AllJobs());
   const auto ended = co_await AtPriority(
       host, priority,

@@ -52,9 +52,6 @@ class Dispatcher {
   // For the metrics. Whoever stores a job's end calls it.
   void CountEnd(const pb::JobRecord& job);
 
-  // The turn of a queued job that joins its line again.
-  [[nodiscard]] uint64_t NewTurn(const pb::JobRecord& job) const;
-
   // What a queued job waits for.
   std::string WhyQueued(JobId job);
 
@@ -122,8 +119,6 @@ class Dispatcher {
   Presence* presence_;
   Instant last_unfit_ = coordinator_->host.Now();
   Capacity capacity_;
-  ServedTurns served_small_;  // In this coordinator's line.
-  ServedTurns served_large_;
   std::optional<std::pair<uint64_t, uint64_t>>
       capacity_measured_at_;                              // Look and membership generation.
   std::optional<std::pair<JobId, uint64_t>> last_offer_;  // A large job, and to whom.

@@ -36,7 +36,6 @@ namespace eshuf {
 namespace {
 
 constexpr uint64_t kExpirySecondsMax = uint64_t{100} * 365 * 24 * 3600;
-constexpr int32_t kPriorityMax = 1000;
 constexpr uint64_t kKeepLastMax = 1000;
 constexpr size_t kReadsAtOnce = 8;
 constexpr size_t kNamesReadSinglyMax = 100;  // More could outlast the client's timeout.
@@ -57,7 +56,6 @@ pb::JobRecord ReadOptions(const nlohmann::json& body) {
   job.set_expire_after_seconds(
       NumberField(body, "expire_after_seconds", 1, kExpirySecondsMax).value_or(0));
   job.set_keep_last(NumberField(body, "keep_last", 1, kKeepLastMax).value_or(0));
-  job.set_priority(SignedField(body, "priority", -kPriorityMax, kPriorityMax).value_or(0));
   job.set_run(RunField(body).value_or(""));
   job.set_no_spare(FlagField(body, "spare") == false);
   job.set_for_export(FlagField(body, "for_export") == true);
@@ -150,7 +148,7 @@ Draft ReadBody(const Principal& caller, const nlohmann::json& body) {
                "max_repeat", "holdout", "holdout_by",    "only_holdout",   "consumed",
                "dry_run",    "exclude", "exclude_parts", "exclude_hashes", "after",
                "recipe",     "matches", "run",           "new_sources",    "several_sets",
-               "for_export", "priority"});
+               "for_export"});
   const MixRequest mix = ReadMixFields(body);
   if (mix.recipe) return ReadFields(caller, WithFieldsOf(*mix.recipe, body), mix);
   return ReadFields(caller, body, mix);
@@ -288,9 +286,7 @@ Task<> AddAfter(CoordinatorContext& coordinator, const Principal& caller, nlohma
   if (!body["after"].is_string())
     throw Error(ErrorKind::kInvalid, "after must be JOB or JOB:POSITION");
   const bool others_are_new = FlagField(body, "new_sources") == true;
-  for (const char* field : {"dry_run", "run", "new_sources", "several_sets", "priority"}) {
-    body.erase(field);
-  }
+  for (const char* field : {"dry_run", "run", "new_sources", "several_sets"}) body.erase(field);
   if (body.contains("exclude_hashes")) {  // It is one request, whether or not the lists were sent.
     body.erase("exclude_parts");
     body["exclude"] = Hex(Sha256(PackSets(*draft.mix.exclude)));

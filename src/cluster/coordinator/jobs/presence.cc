@@ -34,7 +34,7 @@ Task<pb::ProbeReply> Presence::Answer(const pb::Probe& probe) {
   reply.set_name(self_.name());
   reply.set_rack(coordinator_->options.rack);
   reply.set_version(ESHUF_VERSION);
-  const CertificateState certificate = coordinator_->options.certificate();
+  const CertificateState& certificate = coordinator_->options.certificate;
   reply.set_certificate_begins(certificate.begins);
   reply.set_certificate_expires(certificate.expires);
   reply.set_certificate_misnamed(certificate.misnamed);

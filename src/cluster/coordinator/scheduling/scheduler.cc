@@ -1,7 +1,6 @@
 #include "cluster/coordinator/scheduling/scheduler.h"
 
 #include <algorithm>
-#include <string_view>
 #include <utility>
 
 namespace eshuf {
@@ -10,16 +9,6 @@ namespace {
 constexpr uint32_t kFullLoad = 1 << 20;
 
 uint32_t WeightOf(const Scheduler::Bid& bid) { return kFullLoad / bid.tasks_at_once; }
-
-// Each team's bids change places only among themselves, since older teams win a tie.
-void PutUrgentFirst(std::vector<Scheduler::Bid*>& bids) {
-  if (std::ranges::all_of(bids, [](const auto* bid) { return bid->job_priority == 0; })) return;
-  std::multimap<std::pair<std::string_view, int32_t>, Scheduler::Bid*> ranked;
-  for (Scheduler::Bid* bid : bids) ranked.insert({{bid->team, -bid->job_priority}, bid});
-  for (Scheduler::Bid*& bid : bids) {
-    bid = ranked.extract(ranked.lower_bound({bid->team, INT32_MIN})).mapped();
-  }
-}
 
 }  // namespace
 
@@ -30,13 +19,8 @@ void Scheduler::Vacate::operator()(Scheduler* scheduler) const {
 
 Scheduler::TaskSlot Scheduler::Take(const Bid& bid, WorkerId worker) {
   loads_[worker].at(static_cast<size_t>(bid.priority)) += WeightOf(bid);
-  bytes_ahead_[bid.team] += bid.task_bytes / std::max(team_weights_[bid.team], 1U);
+  bytes_ahead_[bid.team] += bid.task_bytes;
   return {this, {.worker = worker, .priority = bid.priority, .weight = WeightOf(bid)}};
-}
-
-int32_t Scheduler::JobPriorityOf(JobId job) const {
-  const auto found = std::ranges::find(job_priorities_, job, &JobPriority::job);
-  return found == job_priorities_.end() ? 0 : found->value;
 }
 
 uint32_t Scheduler::LoadOf(WorkerId worker, Priority priority) const {
@@ -55,7 +39,6 @@ std::vector<Scheduler::Bid*> Scheduler::Waiting(Priority priority) {
   }
   for (auto& [team, bytes] : bytes_ahead_) bytes -= std::min(bytes, least);
   std::erase_if(bytes_ahead_, [](const auto& team) { return team.second == 0; });
-  PutUrgentFirst(waiting);
   return waiting;
 }
 

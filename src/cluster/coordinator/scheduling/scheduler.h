@@ -2,8 +2,8 @@
 //
 // A task waits here, and not on a worker, until a task slot is free. So it goes to whichever worker
 // is free first, no worker is given more than it can do, and waiting behind other jobs never looks
-// like slowness. Teams get bytes by their weights, and a team's jobs go by their `--priority` and
-// then by age. Each Priority has task slots of its own, and the workers rank those.
+// like slowness. Teams get equal bytes, and a team's older job goes first. Each Priority has task
+// slots of its own, and the workers rank those.
 #pragma once
 
 #include <array>
@@ -30,7 +30,6 @@ class Scheduler {
   // A job's standing request for task slots. It is withdrawn when it is destroyed.
   struct Bid : UnlinkingHook {
     std::string team;
-    int32_t job_priority = 0;
     Priority priority = Priority::kBatch;
     uint32_t tasks_at_once = 1;  // How many of the job's tasks fill a worker.
     uint64_t task_bytes = 0;
@@ -56,17 +55,6 @@ class Scheduler {
 
   void Add(Bid& bid) { bids_.push_back(bid); }
 
-  // A team has the weight 1 until this is called.
-  void SetTeamWeight(const std::string& team, uint32_t weight) { team_weights_[team] = weight; }
-
-  // A job's `--priority`, which holds until this is destroyed. Other jobs have 0.
-  struct JobPriority : UnlinkingHook {
-    JobId job;
-    int32_t value = 0;
-  };
-  void Add(JobPriority& priority) { job_priorities_.push_back(priority); }
-  [[nodiscard]] int32_t JobPriorityOf(JobId job) const;
-
   // Also if the worker is full.
   TaskSlot Take(const Bid& bid, WorkerId worker);
 
@@ -90,11 +78,9 @@ class Scheduler {
   ExtraWork extra_;
   WaveLine wave_line_;
   UnlinkingList<Bid> bids_;  // Oldest first.
-  UnlinkingList<JobPriority> job_priorities_;
   std::unordered_map<WorkerId, std::array<uint32_t, kPriorities.size()>> loads_;
   std::set<WorkerId> freed_;
   std::map<std::string, uint64_t> bytes_ahead_;  // By team: how much more it has had than the last.
-  std::map<std::string, uint32_t> team_weights_;
 };
 
 }  // namespace eshuf

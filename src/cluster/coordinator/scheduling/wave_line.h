@@ -1,12 +1,8 @@
 // A job in waves needs memory on all workers at once, from its first block to its last. Jobs that
 // each had some of the workers would read their input twice, so they go in order of arrival.
-//
-// A job passes its team's waiting jobs of lower priority. The team's jobs only change places among
-// themselves, so no other team's job moves back.
 #pragma once
 
 #include <cstdint>
-#include <string>
 
 #include "runtime/base/task.h"
 
@@ -16,12 +12,10 @@ class WaveLine {
  public:
   // A place in the line is given up when it is unlinked or destroyed.
   struct Place : UnlinkingHook {
-    std::string team;
-    int32_t job_priority = 0;
     uint64_t bytes_left = 0;
   };
 
-  void Join(Place& place);
+  void Join(Place& place) { line_.push_back(place); }
   void JoinFirst(Place& place) { line_.push_front(place); }
 
   [[nodiscard]] bool IsFirst(const Place& place) const {
@@ -29,15 +23,13 @@ class WaveLine {
   }
   [[nodiscard]] bool contended() const { return !line_.empty() && !IsFirst(line_.back()); }
 
-  // Of the jobs that would be ahead of such a job if it joined now.
-  [[nodiscard]] uint64_t BytesAhead(const std::string& team, int32_t job_priority) const;
-
- private:
-  [[nodiscard]] bool IsPassed(const Place& place, const std::string& team,
-                              int32_t job_priority) const {
-    return !IsFirst(place) && place.team == team && place.job_priority < job_priority;
+  [[nodiscard]] uint64_t BytesLeft() const {
+    uint64_t bytes = 0;
+    for (const Place& place : line_) bytes += place.bytes_left;
+    return bytes;
   }
 
+ private:
   UnlinkingList<Place> line_;
 };
 
