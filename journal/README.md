@@ -181,7 +181,7 @@ To understand the design, read the first entry of each group, in this order.
 | [base-times](base-times.md) | Waits are derived from fourteen bases. Tests can safely scale only the longest. |
 | [packaging](packaging.md) | One symbol and two libraries kept the program on Debian. On Kubernetes a pod must tell a restart from its removal. |
 | [following-the-manual](following-the-manual.md) | The manual worked as printed, except for a chart value that only failed on the second upgrade. |
-| [error-codes](error-codes.md) | Errors and problems have stable names. A code is lost where an error is thrown again with another kind. |
+| [error-codes](error-codes.md) | Not in the product. Errors and problems had stable names. A code is lost where an error is thrown again with another kind. |
 
 ## Testing and measuring
 

@@ -1,3 +1,5 @@
+Codes for errors and problems are not in the product. The history has their code and tests.
+
 # Codes for errors and problems
 
 **The problem.** About 675 lines of the tests matched English, and one had found "hang" in "changed". Users' programs had the same choice: an HTTP

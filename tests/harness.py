@@ -140,29 +140,6 @@ class Eshuf:
         assert result.returncode > 0, f"{result.args} gave {result.returncode}: {result.stderr}"
         return result.stderr
 
-    def error(self, *arguments, **options):
-        """The JSON of the error of a command that must fail."""
-        return json.loads(self.fail(*arguments, "--json", **options).splitlines()[-1])
-
-    def code(self, *arguments, **options):
-        return self.error(*arguments, **options)["code"]
-
-    def problems(self, **options):
-        """The text of `health`'s problems, by their codes. Empty if `health` got no report."""
-        output = self.attempt("health", "--json", **options).stdout
-        report = json.loads(output or '{"problem_codes": [], "problems": []}')
-        texts = {}
-        for code, text in zip(report["problem_codes"], report["problems"], strict=True):
-            texts[code] = f"{texts[code]}\n{text}" if code in texts else text
-        return texts
-
-    def await_problem(self, code, naming=""):
-        def is_reported():
-            problems = self.problems()
-            return code in problems and naming in problems[code]
-
-        wait_until(is_reported, f"health reports {code} {naming}")
-
 
 class Process:
     """One process of a cluster, from an entry of `cluster status --json`."""

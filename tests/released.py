@@ -128,7 +128,7 @@ def assert_whole_from_format_5(cluster, folder):
         assert lengths == tuple(len(record) // 2 for record in shard)
 
     assert (datasets["withheld"]["state"], datasets["kept"]["state"]) == ("withheld", "ready")
-    assert cluster.code("submit", "withheld", "--seed=new") == "dataset_withheld"
+    assert "is withheld" in cluster.fail("submit", "withheld", "--seed=new")
     jobs = [(names["withheld_job"], "stored"), (cluster.shuffle("kept", "--seed=new"), "new")]
     for job, seed in jobs:
         assert cluster.run("cat", job) == b"".join(reference.shuffle(LINES[:50], seed))
@@ -139,12 +139,12 @@ def assert_whole(cluster, folder):
     trainer = Eshuf(ESHUF_URL=cluster.url, ESHUF_TOKEN=cluster.names["token"])
     trainer.run("get", lines_job, "-o", folder / "stored")
     assert_output(folder / "stored", LINES, "stored", epoch=1, shard_count=3)
-    assert trainer.code("status", table_job) == "no_job"
+    assert "no job" in trainer.fail("status", table_job)
     if "revoked_token" in cluster.names:  # From format 3 on. The backup still has the token.
         revoked = Eshuf(ESHUF_URL=cluster.url, ESHUF_TOKEN=cluster.names["revoked_token"])
-        assert revoked.code("jobs") == "bad_token"
+        assert "revoked" in revoked.fail("jobs")
     if "removed" in cluster.names:  # From format 4 on. The backup still has the job.
-        assert cluster.code("status", cluster.names["removed"]) == "no_job"
+        assert "no job" in cluster.fail("status", cluster.names["removed"])
     assert cluster.run("cat", table_job) == b"".join(
         [CSV_HEADER, *reference.shuffle(CSV_ROWS, "stored")]
     )

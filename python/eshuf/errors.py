@@ -2,14 +2,7 @@
 
 
 class EshufError(Exception):
-    """The base of the others. `code` is the cluster's name for the cause, or else the class's."""
-
-    code = "invalid"
-
-    def __init__(self, *args: object, code: str | None = None) -> None:
-        super().__init__(*args)
-        if code:
-            self.code = code
+    """The base of the others."""
 
 
 class RefusedError(EshufError):
@@ -19,25 +12,17 @@ class RefusedError(EshufError):
 class NotFoundError(RefusedError):
     """The job or dataset was removed, or never existed."""
 
-    code = "not_found"
-
 
 class QuotaError(RefusedError):
     """The team is at its quota of stored bytes or of jobs, until some end or are removed."""
-
-    code = "exhausted"
 
 
 class UnavailableError(EshufError):
     """No coordinator, or no copy, could be had in time."""
 
-    code = "unavailable"
-
 
 class CorruptError(EshufError):
     """Bytes are missing, or fail their checksum."""
-
-    code = "corrupt"
 
     @classmethod
     def in_folder(cls, place: str, what: str) -> "CorruptError":

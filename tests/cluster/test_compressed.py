@@ -147,7 +147,7 @@ def test_a_part_is_recognised_however_it_was_compressed(cluster, name, tmp_path)
     assert not add(cluster, name, records, tmp_path, "--part=0/2")["repeated"]
     again = ["dataset", "add", name, "-", "--part=0/2"]
     assert cluster.json(*again, input=gzip.compress(b"".join(records), 1))["repeated"]
-    assert cluster.code(*again, input=b"".join(records[::-1])) == "dataset_differs"
+    assert "different records" in cluster.fail(*again, input=b"".join(records[::-1]))
 
 
 def test_a_small_worker_serves_more_dictionaries_than_it_keeps_in_memory(start_cluster, tmp_path):

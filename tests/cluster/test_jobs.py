@@ -161,7 +161,7 @@ def test_jobs_say_why_they_wait_can_be_cancelled_and_find_a_driver(start_cluster
 
     cancelled = jobs.pop()
     assert cluster.json("cancel", cancelled)["state"] == "cancelled"
-    assert cluster.code("wait", cancelled) == "job_cancelled"
+    assert "cancelled" in cluster.fail("wait", cancelled)
     jobs.append(cluster.json("submit", "large", "--seed", 8)["job"])
     assert jobs[-1] != cancelled
     cluster.run("rm", cancelled)
@@ -273,7 +273,7 @@ def test_what_was_added_after_a_backup_is_listed_and_removed_on_request(start_cl
     content = json.loads(backup.read_text())
     begun = {"sha256": content["sha256"], "entries": content["entries"][:1], "last": False}
     assert cluster.request("POST", "/v1/restore", begun).status == 200
-    assert cluster.code("orphans") == "restore_unfinished"
+    assert "unfinished" in cluster.fail("orphans")
     assert cluster.request("DELETE", "/v1/orphans").status == 503
     cluster.run("restore", backup)
 

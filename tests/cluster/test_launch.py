@@ -404,7 +404,10 @@ class TestNode:
         sign = ["openssl", "x509", "-in", certificate, "-signkey", key, "-days", "0"]
         subprocess.run([*sign, "-out", expired], check=True)
         nodes.launch(1, "--listen", nodes.host(1), "--tls-cert", expired, "--tls-key", key)
-        nodes.await_problem("certificate_expired")
+        wait_until(
+            lambda: b"certificate has expired" in nodes.attempt("health").stdout,
+            "health names the certificate",
+        )
         assert nodes.attempt("health").returncode != 0
 
     def test_health_names_an_expired_intermediate_and_a_wrong_name(self, make_nodes, tmp_path):
@@ -420,13 +423,12 @@ class TestNode:
         nodes.environment |= {"ESHUF_URL": url, "SSL_CERT_FILE": str(certificate)}
         place = ["--listen", nodes.host(1), "--advertise", nodes.host(1)]
         nodes.launch(1, *place, "--tls-cert", certificate, "--tls-key", key)
-
-        def names_only(code, process):
-            return nodes.problems().get(code, "").endswith(f": {process}")
-
-        expired, misnamed = f"{nodes.host(0)}-coordinator-0", f"{nodes.host(1)}-worker-0"
-        wait_until(lambda: names_only("certificate_expired", expired), "health names the one")
-        wait_until(lambda: names_only("certificate_misnamed", misnamed), "and the other")
+        problems = [
+            f"has expired; renew it and restart them: {nodes.host(0)}-coordinator-0\n".encode(),
+            f"lacks the name that they advertise: {nodes.host(1)}-worker-0\n".encode(),
+        ]
+        for problem in problems:
+            wait_until(lambda text=problem: text in nodes.attempt("health").stdout, problem)
 
     def test_an_etcd_that_cannot_join_is_refused_before_its_member_is_touched(
         self, make_nodes, tmp_path

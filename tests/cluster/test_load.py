@@ -94,7 +94,7 @@ def test_a_dataset_never_changes_until_it_is_removed(cluster, name, tmp_path):
     reordered = write_records(tmp_path / "reordered.txt", records[::-1])
     assert not cluster.json("dataset", "add", name, first)["repeated"]
     assert cluster.json("dataset", "add", name, first)["repeated"]
-    assert cluster.code("dataset", "add", name, reordered) == "dataset_differs"
+    assert "different records" in cluster.fail("dataset", "add", name, reordered)
     assert_holds(cluster, name, records, tmp_path)
     assert [entry["records"] for entry in listed(cluster, name)] == [100]
     assert name in cluster.run("dataset", "list").decode()

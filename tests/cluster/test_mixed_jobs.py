@@ -193,10 +193,10 @@ def test_the_quota_counts_what_the_mixture_takes(cluster, name, tmp_path):
     team.run(
         "dataset", "add", "a", write_records(tmp_path / "a.txt", made_up.with_sizes([100] * 1000))
     )
-    assert team.code("submit", "a") == "quota"
+    assert "quota" in team.fail("submit", "a")
     taken = team.json("submit", "a", "--repeat", 0.3, "--wait")["bytes"]
     assert team.json("team", "list")["teams"][0]["stored_bytes"] == 100_000 + taken
-    assert team.code("submit", "a", "--repeat", 0.3) == "quota"
+    assert "quota" in team.fail("submit", "a", "--repeat", 0.3)
 
 
 def test_python_and_http_take_numbers_as_they_are_written(cluster, names, sources):

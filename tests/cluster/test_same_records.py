@@ -61,7 +61,7 @@ def test_labels_in_another_order_are_other_records(cluster, name, tmp_path, flag
     right, wrong = [b"a\n", b"b\n", b"b\n", b"a\n"] * 50, [b"b\n", b"a\n", b"a\n", b"b\n"] * 50
     path, other = write_records(tmp_path / "0.txt", right), write_records(tmp_path / "1.txt", wrong)
     cluster.run("dataset", "add", name, path, *flags)
-    assert cluster.code("dataset", "add", name, other, *flags) == "dataset_differs"
+    assert "different records" in cluster.fail("dataset", "add", name, other, *flags)
     for mixture in ([], ["--repeat=2"]):
         job = cluster.shuffle(name, "--seed=1", *mixture)
         assert cluster.json("audit", job, "--input", path)["ok"]

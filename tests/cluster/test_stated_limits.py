@@ -20,7 +20,7 @@ def test_the_other_parts_stay_if_the_quota_refuses_one(cluster, name, tmp_path):
     second = write_records(tmp_path / "1.txt", records[3000:])
     cluster.run("team", "set", name, "--max-stored=5MB")
     team.run("dataset", "add", "data", first, "--part=0/2")
-    assert team.code("dataset", "add", "data", second, "--part=1/2") == "quota"
+    assert "quota" in team.fail("dataset", "add", "data", second, "--part=1/2")
     cluster.run("team", "set", name, "--max-stored=19MB")
     assert team.json("dataset", "add", "data", second, "--part=1/2")["state"] == "ready"
 

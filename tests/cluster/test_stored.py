@@ -145,7 +145,7 @@ def test_a_repeated_load_is_compared_with_the_stored_order(stored, tmp_path):
         for part, right, wrong in parts[name == "unfinished" :]:
             command = ["dataset", "add", name, tmp_path / "labels.txt", "--part", part]
             write_records(tmp_path / "labels.txt", labelled(wrong, name != "short"))
-            assert stored.code(*command) == "dataset_differs"
+            assert "different records" in stored.fail(*command)
             write_records(tmp_path / "labels.txt", labelled(right, name != "short"))
             assert stored.json(*command)["repeated"]
 

@@ -121,7 +121,7 @@ def test_full_shelves_do_not_keep_a_cache_from_being_read_again(cluster, tmp_pat
     for coordinator in cluster.coordinators:
         fill(cluster, coordinator, 0.5)
     cluster.run("dataset", "add", "other", tmp_path / "a.txt")
-    cluster.await_problem("coordinator_disk_full")
+    wait_until(lambda: b"too full for the lists" in cluster.attempt("health").stdout, "it shows")
     cluster.run("dataset", "rm", "other")
     for _ in range(2):  # The second time, the shelves have only documents that were replaced.
         empty(cluster, cluster.workers)
@@ -136,8 +136,10 @@ def test_every_coordinator_tells_of_one_full_shelf(cluster, tmp_path):
     urls = cluster.json("cluster", "status", "--dir", cluster.folder)["urls"]
 
     def tells(url):
-        problems = cluster.problems(env=cluster.environment | {"ESHUF_URL": url})
-        return "coordinator_disk_full" in problems
+        return (
+            b"too full"
+            in cluster.attempt("health", env=cluster.environment | {"ESHUF_URL": url}).stdout
+        )
 
     wait_until(lambda: any(map(tells, urls)), "it shows")
     assert [*map(tells, urls)] == [True, True]
@@ -176,4 +178,4 @@ def test_a_job_is_refused_if_a_withdrawn_root_leaves_its_spares_no_room(cluster,
     env = cluster.environment | {"ESHUF_TOKEN": token}
     cluster.run("dataset", "add", "d", root, "--cache", "--format=fixed:1000", env=env)
     cluster.run("team", "set", "t", "--no-roots")
-    assert cluster.code("submit", "d", "--seed=1", "--no-spare", env=env) == "never_fits"
+    assert "can never fit" in cluster.fail("submit", "d", "--seed=1", "--no-spare", env=env)

@@ -55,7 +55,7 @@ def test_a_restore_brings_back_no_access_even_if_nothing_remembers(cluster, tmp_
     cluster.run("restore", tmp_path / "backup")
     assert status(owner) == status(reader) == 401
     assert [(team["closed"], team["roots"]) for team in teams(cluster).values()] == [(True, [])] * 2
-    assert "team confirm" in cluster.problems()["team_closed"]
+    assert b"team confirm" in cluster.attempt("health").stdout
     for gift in ("team", "token", "a"), ("team", "set", "b", "--root=/"):
         assert "team confirm" in cluster.fail(*gift)
 
@@ -81,7 +81,7 @@ def test_a_restore_brings_back_no_access_even_if_nothing_remembers(cluster, tmp_
         cluster.request("GET", "/".join([*worker.split("/")[:3], path]), headers={}).status == 403
     )
     assert "open already" in cluster.fail("team", "confirm", "a", "--keep-access")
-    assert anew.code("team", "confirm", "b") == "needs_admin"
+    assert "administrator" in anew.fail("team", "confirm", "b")
     wait_until(lambda: cluster.attempt("health").returncode == 0, "the cluster is healthy")
 
 

@@ -47,7 +47,7 @@ def test_workers_on_one_file_system_share_it(cluster):
     cluster.flags.append("--workers=3")
     cluster.up()
     cluster.load("data", 10)
-    assert cluster.code("submit", "data", "--seed", 1) == "never_fits"
+    assert "can never fit" in cluster.fail("submit", "data", "--seed", 1)
 
 
 def test_workers_leave_room_for_etcd_on_its_disk(cluster):
@@ -170,7 +170,7 @@ def test_healing_leaves_room_to_rebuild_lost_segments(cluster):
     for seed, job in enumerate(jobs):
         same = cluster.run("cat", job) == b"".join(reference.shuffle(records, seed))
         assert same
-    cluster.await_problem("copies_missing")
+    wait_until(lambda: b"datasets lack" in cluster.attempt("health").stdout, "copies find no room")
 
 
 def test_an_epoch_commits_only_once_it_survives_two_losses(cluster):

@@ -99,7 +99,7 @@ def test_removing_orphans_releases_a_worker_that_is_gone(start_cluster, tmp_path
     gone = holders_of(cluster, "d", "*")[0]
     restore(cluster, "--afresh" if afresh else tmp_path / "empty")
     switch_off_and_drain(cluster, [gone])
-    cluster.await_problem("orphans")
+    wait_until(lambda: b"does not know" in cluster.attempt("health").stdout, "health says so")
     cluster.run("orphans", "--remove")
     cluster.run("drain", gone.name, "--wait")
 

@@ -46,7 +46,7 @@ def test_the_healer_misses_the_copies_on_a_failing_disk(cluster):
     cluster.add_workers(3, megabytes=20)
     cluster.load("data", 1)
     fail_a_holder(cluster)
-    cluster.await_problem("disk_failing")
+    wait_until(lambda: b"read-only disk" in cluster.attempt("health").stdout, "the fault is known")
     wait_until(misses_copies, "the healer misses the copies")
 
 

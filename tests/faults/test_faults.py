@@ -377,7 +377,7 @@ def test_a_job_that_can_never_fit_beside_its_input_is_refused(lab, tmp_path):
     client = start_with_small_disks(lab)
     records = made_up.with_sizes([1000] * 22_000)
     client.run("dataset", "add", "text", write_records(tmp_path / "text.txt", records))
-    assert client.code("submit", "text", "--seed", 1) == "never_fits"
+    assert "can never fit" in client.fail("submit", "text", "--seed", 1)
 
 
 def test_a_load_outlasts_disks_that_are_full_for_a_while(lab, tmp_path):
@@ -399,7 +399,7 @@ def test_a_job_waits_for_room_on_the_disks_unless_it_can_never_fit(lab, tmp_path
     client = start_with_small_disks(lab)
     records = made_up.with_sizes([1000] * 5000)
     client.run("dataset", "add", "text", write_records(tmp_path / "text.txt", records))
-    assert client.code("submit", *["text"] * 8, "--seed", 1) == "never_fits"
+    assert "can never fit" in client.fail("submit", *["text"] * 8, "--seed", 1)
 
     def known_to_be_full():
         for machine in lab.workers:  # Each time, since the healer frees what the load left behind.

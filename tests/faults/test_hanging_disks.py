@@ -33,7 +33,7 @@ def test_a_job_commits_while_one_of_three_disks_hangs(cluster, flag, tmp_path):
     job = submit_on_a_hanging_disk(cluster, flag)
     cluster.run("wait", job)
     assert_shuffled(cluster, job, tmp_path / "out")
-    assert ": worker-0" in cluster.problems()["disk_failing"]
+    assert b"failing or read-only disk: worker-0" in cluster.attempt("health").stdout
 
     flag.unlink()
     wait_until(lambda: cluster.attempt("health").returncode == 0, "the disk counts again")

@@ -218,7 +218,7 @@ def test_a_record_larger_than_a_block_is_cached_and_read_again(start_cluster, tm
 def test_a_cache_is_refused_with_the_cause(cluster, name, tmp_path):
     file = write_records(tmp_path / "a.txt", RECORDS[:10])
     team = Team(cluster, name, cluster.json("team", "add", name)["token"])
-    assert team.code("dataset", "add", name, file, "--cache") == "outside_roots"
+    assert "not under the roots" in team.fail("dataset", "add", name, file, "--cache")
     assert "given twice" in cluster.fail("dataset", "add", name, file, file, "--cache")
     piped = ("dataset", "add", name, "-", "--format", "lines", "--cache")
     assert "read only once" in cluster.fail(*piped, input=b"a\n")
@@ -260,7 +260,7 @@ def test_a_repeated_load_repairs_a_damaged_dataset(start_cluster, source, other_
         again[-1] = made_up.write_split(source.with_name("other"), RECORDS, 7)
     elif given == "a pipe":
         again[-1:] = ["-", "--format", "lines"]
-        assert cluster.code(*again, input=b"".join(RECORDS[::-1])) == "dataset_differs"
+        assert "different records" in cluster.fail(*again, input=b"".join(RECORDS[::-1]))
         options = {"input": b"".join(RECORDS)}
     else:
         options = {"env": cluster.environment | other_zstd}
@@ -302,6 +302,6 @@ def test_what_a_refused_part_has_left_does_not_count_against_the_next(start_clus
     team = Team(cluster, "t", cluster.json("team", "add", "t", "--max-stored", "2MB")["token"])
     large = write_records(tmp_path / "large.txt", made_up.typical(100_000))
     team.run("dataset", "add", "data", write_records(tmp_path / "a.txt", [b"a\n"]), "--part", "0/2")
-    assert team.code("dataset", "add", "data", large, "--part", "1/2") == "quota"
+    assert "quota" in team.fail("dataset", "add", "data", large, "--part", "1/2")
     team.run("dataset", "add", "data", write_records(tmp_path / "b.txt", [b"b\n"]), "--part", "1/2")
     wait_until(lambda: len(blocks(cluster.workers)) == 6, "the refused blocks are deleted")

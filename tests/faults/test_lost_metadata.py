@@ -1,6 +1,5 @@
 """Metadata that was lost, or has gone back in time, gives no false answer and confirms nothing."""
 
-import json
 import subprocess
 from urllib.parse import urlsplit
 
@@ -40,7 +39,6 @@ def test_lost_metadata_answers_503_until_it_is_restored(start_cluster, tmp_path,
     for path, body in ("/v1/teams", {"name": "b"}), ("/v1/uploads", None):
         answer = cluster.request("POST", path, body)
         assert (answer.status, b"eshuf restore" in answer.body) == (503, True)
-        assert json.loads(answer.body)["code"] == "metadata_lost"
     restore_and_confirm(cluster, tmp_path / "backup")
     assert max(statuses()) < 400
 
@@ -51,7 +49,7 @@ def test_a_cluster_that_had_only_teams_is_begun_afresh_on_purpose(start_cluster)
     wait_until(lambda: any(cluster.workers[0].dir.glob("cluster-*")), "the worker knows of the use")
     lose_metadata(cluster)
     assert team.request("GET", "/v1/jobs").status == 503
-    assert "metadata_lost" in cluster.problems()
+    assert b"lost its metadata" in cluster.attempt("health").stdout
     assert "FILE" in cluster.attempt("restore").stderr
     cluster.run("restore", "--afresh")
     assert team.request("GET", "/v1/jobs").status == 401
@@ -65,10 +63,7 @@ def test_no_load_goes_into_an_upload_that_was_removed(start_cluster, tmp_path):
     cluster.run("dataset", "rm", "web")
     lose_metadata(cluster)
     cluster.run("restore", tmp_path / "backup")
-    assert (
-        cluster.code("dataset", "add", "web", "-", "--part=1/2", input=b"new\n")
-        == "dataset_withheld"
-    )
+    assert "withheld" in cluster.fail("dataset", "add", "web", "-", "--part=1/2", input=b"new\n")
     cluster.run("dataset", "rm", "web")
     cluster.run("dataset", "add", "web", "-", input=b"new\n")
     assert cluster.run("cat", cluster.shuffle("web", "--seed=1")) == b"new\n"

@@ -41,7 +41,11 @@ def test_the_last_of_three_full_racks_has_room_to_rebuild_every_epoch(make_nodes
     assert list(itertools.takewhile(commits, itertools.count()))
     for index in range(1, racks.index("c") + 1):
         nodes.running[index].send_signal(signal.SIGINT)
-    nodes.await_problem("blobs_lost")
+
+    def has_lost_blobs():
+        return b"blobs with no copy left" in nodes.attempt("health").stdout
+
+    wait_until(has_lost_blobs, "health says so")
     for rack in "ab":
         nodes.run("drain", "--rack", rack)
-    assert within(30, lambda: "blobs_lost" not in nodes.problems())
+    assert within(30, lambda: not has_lost_blobs())

@@ -62,7 +62,7 @@ def test_a_refused_part_keeps_no_blocks(start_cluster, records):
     add = ("dataset", "add", "data", "-")
     team.run(*add, "--part=0/2", input=b"a\n")
     kept = count_copies(cluster, "block-[0-9]*")
-    assert team.code(*add, "--part=1/2", input=b"".join(records)) == "quota"
+    assert "quota" in team.fail(*add, "--part=1/2", input=b"".join(records))
     wait_until(lambda: count_copies(cluster, "block-[0-9]*") == kept, "its blocks are deleted")
     team.run(*add, "--part=1/2", input=b"b\n")
     assert sorted(team.run("cat", team.shuffle("data")).split()) == [b"a", b"b"]

@@ -204,7 +204,7 @@ def test_nothing_changes_during_a_restore_which_can_be_repeated(start_cluster, t
     ]:
         response = cluster.request(method, target, body)
         assert (response.status, b"eshuf restore" in response.body) == (503, True)
-    assert cluster.code("backup", tmp_path / "half.json") == "restore_unfinished"
+    assert "unfinished" in cluster.fail("backup", tmp_path / "half.json")
     assert step(cluster, backup | {"sha256": "other"}, []).status == 409
 
     cluster.run("restore", path)
@@ -228,7 +228,7 @@ def test_health_fails_while_there_are_orphans(start_cluster, tmp_path):
         cluster.run("dataset", "add", name, "-", input=b"a\n")
         cluster.run("backup", tmp_path / name)
     restore("older")
-    cluster.await_problem("orphans", "newest backup")
+    wait_until(lambda: b"newest backup" in cluster.attempt("health").stdout, "health asks for it")
     assert not within(60, is_healthy)
     assert b"--remove" not in cluster.attempt("health").stdout
     assert b"newest backup" in cluster.run("orphans")
@@ -236,7 +236,7 @@ def test_health_fails_while_there_are_orphans(start_cluster, tmp_path):
     restore("newer")
     wait_until(is_healthy, "the newer backup has explained all data")
     restore("older")
-    cluster.await_problem("orphans", "newest backup")
+    wait_until(lambda: b"newest backup" in cluster.attempt("health").stdout, "health asks again")
     assert not is_healthy()
     cluster.run("orphans", "--remove")
     wait_until(is_healthy, "the orphans are given up")
@@ -270,7 +270,7 @@ def test_lost_metadata_fails_health_and_replaces_no_backup(start_cluster, tmp_pa
     cluster.run("backup", path)
     good = path.read_bytes()
     lose_metadata(cluster)
-    cluster.await_problem("orphans")
+    wait_until(lambda: b"does not know" in cluster.attempt("health").stdout, "health says so")
     assert "restore a backup first" in cluster.fail("backup", tmp_path / "new.json")
     cluster.run("restore", "--afresh")
     cluster.run("dataset", "add", "nightly", "-", input=b"b\n")
@@ -423,9 +423,9 @@ def test_a_restore_gives_no_new_job_a_dataset_that_was_replaced(start_cluster, t
     assert states(team) == {"web": "withheld", "wiki": "ready"}
     for name, seed in ("web", 1), ("web", 2), ("w*", 2):
         assert "a/web is withheld" in team.fail("submit", name, "--seed", seed)
-    assert "dataset_withheld" in cluster.problems()
+    assert b"withheld" in cluster.attempt("health").stdout
     assert team.run("cat", job) == b"old\n"
-    assert team.code("dataset", "keep", "web") == "needs_admin"
+    assert "administrator" in team.fail("dataset", "keep", "web")
     team.run("dataset", "rm", "web")
     team.run("dataset", "add", "web", "-", input=b"new\n")
     assert team.run("cat", team.shuffle("web")) == b"new\n"

@@ -35,7 +35,7 @@ def cluster(start_ailing):
 
 
 def wait_until_named(cluster):
-    cluster.await_problem("disk_failing", ": worker-0")
+    wait_until(lambda: b"disk: worker-0" in cluster.attempt("health").stdout, "health names it")
 
 
 def shuffle_with_spares(cluster):

@@ -162,7 +162,7 @@ def test_a_repeated_load_repairs_a_dataset_of_0_2_0(stored, tmp_path):
             path.unlink()
     stored.up()
     other = write_records(tmp_path / "other.txt", [TEXT[1], TEXT[0], *TEXT[2:]])
-    assert stored.code("dataset", "add", "text", other) == "dataset_differs"
+    assert "different records" in stored.fail("dataset", "add", "text", other)
     file = write_records(tmp_path / "text.txt", TEXT)
     assert stored.json("dataset", "add", "text", file)["blocks_repaired"] == 1
     assert_epoch(stored, stored.shuffle("text", "--seed=1"), 1, TEXT)

@@ -1,6 +1,5 @@
 """The folder of `eshuf shuffle` appears whole or not at all."""
 
-import json
 import signal
 import subprocess
 
@@ -64,17 +63,17 @@ def test_a_full_disk_leaves_no_output(eshuf, path, tmp_path, full):
         (tmp_path / folder).mkdir()
     # The small disk goes with its namespace, so the shell lists what was left on it.
     script = f'mount -t tmpfs -o size=20m none {full} && "$@"; find output scratch -mindepth 1'
-    flags = ["-o", "output/out", "--scratch", "scratch", "--memory", "32MB", "--json"]
+    flags = ["-o", "output/out", "--scratch", "scratch", "--memory", "32MB"]
     under = [*IN_OWN_NAMESPACE, "sh", "-c", script, "sh"]
     result = eshuf.attempt("shuffle", path, *flags, under=under, cwd=tmp_path)
-    assert json.loads(result.stderr.splitlines()[-1])["code"] == "no_room"
+    assert "No space left" in result.stderr
     assert full in result.stderr
     assert result.stdout == b""
 
 
 def test_a_folder_that_is_not_empty_is_never_overwritten(eshuf, path, tmp_path):
     kept = write_records(tmp_path / "out" / "shard-00000.txt", [b"precious\n"])
-    assert eshuf.code("shuffle", path, "-o", tmp_path / "out") == "output_not_empty"
+    assert "not empty" in eshuf.fail("shuffle", path, "-o", tmp_path / "out")
     assert list(tmp_path.rglob("*")) == [kept.parent, kept]
     assert kept.read_bytes() == b"precious\n"
 

@@ -30,5 +30,5 @@ def test_an_address_needs_an_entry_for_addresses(make_nodes, tmp_path, entry):
     nodes.environment["ESHUF_URL"] = f"https://{nodes.host(0)}:7400"
     nodes.environment["SSL_CERT_FILE"] = str(tmp_path / "0.pem")
     nodes.await_workers(2)
-    wait_until(lambda: "copies_unchecked" not in nodes.problems(), "it is settled")
-    assert ("certificate_misnamed" in nodes.problems()) == (entry == "DNS")
+    wait_until(lambda: b"not been checked" not in nodes.attempt("health").stdout, "it is settled")
+    assert (b"lacks the name" in nodes.attempt("health").stdout) == (entry == "DNS")

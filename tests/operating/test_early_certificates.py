@@ -37,7 +37,7 @@ def test_health_names_a_certificate_that_is_not_yet_valid(make_nodes, tmp_path):
     place = ["--listen", nodes.host(1), "--advertise", nodes.host(1)]
     nodes.launch(1, *place, "--tls-cert", early, "--tls-key", early_key)
     nodes.await_workers(2)
-    nodes.await_problem("certificate_early")
+    wait_until(lambda: b"not yet valid" in nodes.attempt("health").stdout, "health says so")
     assert nodes.attempt("health").returncode != 0
 
 

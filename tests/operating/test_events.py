@@ -45,7 +45,7 @@ def test_each_change_is_listed_with_its_token_and_outlasts_a_crash(start_cluster
     assert events(cluster, "--team", "a") == listed
     assert events(cluster, "--kind", "job", "--limit", 1) == [listed[-2]]
     assert {each["team"] for each in events(other)} == {"b"}
-    assert other.code("events", "--team", "a") == "needs_admin"
+    assert "administrator" in other.fail("events", "--team", "a")
     shown = cluster.run("events").decode()
     assert f"a/{own}" in shown
     assert team.token not in shown

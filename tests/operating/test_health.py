@@ -26,13 +26,12 @@ def health(client):
     return report
 
 
-def await_problem(cluster, code, naming=""):
+def await_problem(cluster, text):
     def found():
         report = health(cluster)
-        problems = zip(report["problem_codes"], report["problems"], strict=True)
-        return any(each == code and naming in text for each, text in problems) and report
+        return any(text in problem for problem in report["problems"]) and report
 
-    return wait_until(found, f"health reports {code} {naming}")
+    return wait_until(found, f"health says '{text}'")
 
 
 def await_healthy(cluster):
@@ -69,15 +68,15 @@ def test_health_names_each_kind_of_lost_process(start_cluster):
     assert b"3 of 3 voting" in cluster.run("health")
 
     cluster.workers[0].kill()
-    await_problem(cluster, "worker_silent", f": {cluster.workers[0].name}")
+    await_problem(cluster, f"silent workers: {cluster.workers[0].name}")
     cluster.coordinators[1].kill()
-    assert await_problem(cluster, "coordinator_down", "127.")["coordinators"][1]["state"] == "down"
+    assert await_problem(cluster, "coordinator 127")["coordinators"][1]["state"] == "down"
     cluster.etcd[0].kill()
-    await_problem(cluster, "etcd_member_not_voting", f"{cluster.etcd[0].address} is down")
+    await_problem(cluster, f"{cluster.etcd[0].address} is down")
     wait_until(lambda: health(cluster)["metadata"]["quorum"], "the others have a leader")
 
     cluster.etcd[1].pause()
-    await_problem(cluster, "etcd_no_quorum")
+    await_problem(cluster, "no quorum")
     scraped = metrics(cluster)
     assert scraped["eshuf_metadata_quorum{}"] == scraped["eshuf_healthy{}"] == 0
     assert readiness(cluster) == [0, 0]
@@ -101,7 +100,7 @@ def test_lost_data_is_a_problem(start_cluster):
     cluster.run("dataset", "add", "text", "-", input=b"a\nb\n")
     cluster.workers[0].wipe()
     cluster.up()
-    await_problem(cluster, "healing_blocked")
+    await_problem(cluster, "cannot be healed")
     cluster.run("dataset", "rm", "text")
     await_healthy(cluster)
 
@@ -192,7 +191,7 @@ def test_etcd_stays_full_while_its_largest_write_is_refused(start_cluster):
         return "the file `quota`" in logs(cluster)
 
     wait_until(is_reported, "it says what to do")
-    await_problem(cluster, "etcd_full")
+    await_problem(cluster, "out of space")
 
 
 def test_etcd_gets_out_of_a_space_alarm(start_cluster):
@@ -210,7 +209,7 @@ def test_etcd_gets_out_of_a_space_alarm(start_cluster):
 
     numbers = itertools.count()
     wait_until(fill_for_good, "it says what to do")
-    await_problem(cluster, "etcd_full")
+    await_problem(cluster, "out of space")
     set_etcd_quota(cluster, "100MB")
     assert sorted(cluster.run("cat", cluster.shuffle("text", "--seed", 2)).split()) == [b"a", b"b"]
 

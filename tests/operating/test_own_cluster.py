@@ -47,6 +47,10 @@ def health(cluster):
     return json.loads(cluster.attempt("health", "--json").stdout or '{"problems": ["no answer"]}')
 
 
+def await_problem(cluster, text):
+    wait_until(lambda: text in str(health(cluster)["problems"]), f"health says '{text}'")
+
+
 def files_in(folder):
     return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
 
@@ -80,7 +84,7 @@ def test_a_lent_worker_is_refused_and_comes_back_whole(start, same_secret, used)
     if used:
         theirs.run("team", "add", "first")
     before = lend(ours, theirs)
-    theirs.await_problem("folder_foreign")
+    await_problem(theirs, "belong to another cluster")
     commit_epoch(theirs, theirs.folder)
     assert theirs.json("orphans", "--remove")["orphans"] == []
     assert len(theirs.json("workers")["workers"]) == 1
@@ -101,7 +105,7 @@ def test_a_new_cluster_with_the_same_secret_takes_no_id_from_a_lent_worker(start
     commit_epoch(ours, ours.folder)
     lend(ours, theirs)
     theirs.await_workers(3)
-    theirs.await_problem("cluster_id_missing", "Stop any that were lent")
+    await_problem(theirs, "Stop any that were lent")
     assert "other metadata hosts" in theirs.fail("restore", "--afresh")
     assert "metadata is empty" in theirs.fail("orphans", "--remove")
 
@@ -126,7 +130,7 @@ def test_a_worker_brings_no_removal_home_from_a_restored_copy(start, tmp_path):
     copy.run("rm", job)
     wait_until(lambda: ids_in(copy.folder / "n1") == [health(copy)["cluster"]], "it has that id")
     lend(copy, ours)
-    ours.await_problem("folder_foreign")
+    await_problem(ours, "belong to another cluster")
     assert_epoch(ours, job, ours.folder)
 
     assert "copy of this cluster" in restore_in_place(ours, backup, workers=2).stderr
@@ -171,7 +175,7 @@ def test_a_backup_is_restored_under_a_new_secret(start, tmp_path):
     change_secret(nodes)
     for index in range(2):
         nodes.launch(index)
-    nodes.await_problem("folder_foreign")
+    await_problem(nodes, "belong to another cluster")
     nodes.run("restore", tmp_path / "backup.json")
     nodes.await_workers(2)
     assert_epoch(nodes, job, nodes.folder)
@@ -324,7 +328,7 @@ def test_health_counts_a_voter_that_is_not_listed_until_it_is_removed(start):
     halt(nodes, 4)
     member, extra = nodes.processes(0, "etcd")[0], f"https://{nodes.host(5)}:7403"
     etcd_call(member, "cluster/member/add", peerURLs=[extra])
-    nodes.await_problem("etcd_member_not_voting", f"{extra} is not in --coordinators")
+    await_problem(nodes, f"{extra} is not in --coordinators")
     assert len(health(nodes)["metadata"]["members"]) == 6
     nodes.launch(4)
     wait_until(lambda: not health(nodes)["problems"], "the cluster is healthy")

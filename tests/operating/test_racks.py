@@ -53,8 +53,7 @@ def test_blocks_span_the_racks_and_health_names_metadata_hosts_that_do_not(nodes
 
     health = wait_until(formed, "only one problem is left")
     assert health["metadata"]["shared_racks"] == {"a": [f"{one}:7401" for one in addresses[:2]]}
-    assert health["problem_codes"] == ["metadata_shares_rack"]
-    assert "rack a" in health["problems"][0]
+    assert "metadata hosts share the rack a" in health["problems"][0]
 
     records = [b"%d\n" % number for number in range(2_000_000)]
     client.run("dataset", "add", "data", "-", input=b"".join(records))

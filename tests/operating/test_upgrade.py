@@ -145,7 +145,7 @@ def test_running_nodes_are_replaced_one_by_one(release, make_nodes, tmp_path):
     nodes.await_workers(5)
     old.run("dataset", "add", "data", "-", input=b"".join(records))
     jobs = {"first": old.json("submit", "data", "--seed=first", "--wait")["job"]}
-    assert new.code("jobs", "--state=failed") == "versions_differ"
+    assert "versions differ" in new.fail("jobs", "--state=failed")
     assert "versions differ" in new.fail("cat", jobs["first"])
     assert read_in_python(ROOT, nodes, 1) == b"".join(reference.shuffle(records, "1"))
 

@@ -194,7 +194,7 @@ def test_a_long_list_is_named_by_its_hash_and_passed_on(lab):
     sequel = lab.expect(rest, "a", *flags, audit=["--exclude", path, "--exclude", more])
     lab.run("rm", job)
     assert lab.team.json("submit", "a", "--seed", SEED, *flags)["job"] == sequel
-    assert lab.team.code("submit", "a", "--seed", SEED, *flags[:2]) == "no_job"
+    assert "no job" in lab.team.fail("submit", "a", "--seed", SEED, *flags[:2])
 
 
 @pytest.mark.parametrize(

@@ -26,7 +26,7 @@ def test_the_same_rows_with_another_schema_are_another_output(cluster, name, tmp
     )
     assert cluster.run("manifest", first) == cluster.run("manifest", second)
     cluster.run("export", first, tmp_path / "out", *part)
-    assert cluster.code("export", second, tmp_path / "out") == "output_not_empty"
+    assert "not empty" in cluster.fail("export", second, tmp_path / "out")
 
 
 @pytest.mark.parametrize("lost", [".huggingface.yaml", "shard-00000.parquet"])
@@ -76,11 +76,11 @@ def test_an_unfinished_export_of_0_2_0_can_be_finished(cluster, name, tmp_path, 
     note = claim.with_name("0")
     note.write_bytes(note.read_bytes().removeprefix(claim.name.encode()))
     if with_shard:
-        assert cluster.code("export", other, out) == "output_not_empty"
+        assert "not empty" in cluster.fail("export", other, out)
     else:
         (out / "shard-00000.parquet").unlink()
     cluster.run("export", job, out, "--part=1/2")
-    assert cluster.code("export", other, out) == "output_not_empty"
+    assert "not empty" in cluster.fail("export", other, out)
     cluster.run("export", job, out, "--part=0/2")
     cluster.run("get", job, "-o", tmp_path / "got")
     assert files_of(out) == files_of(tmp_path / "got")

@@ -103,7 +103,7 @@ def test_energons_splits_are_found_by_keys_that_may_not_list(eshuf, proxy, bucke
     command = ["shuffle", bucket.url("in/a.tar"), bucket.url("in/b.tar"), "-o"]
     assert eshuf.json(*command, tmp_path / "plain")["records"] == 2
     bucket.put("in/.nv-meta/split.yaml", b"split_parts:\n  train: [a.tar]\n  val: [b.tar]\n")
-    assert eshuf.error(*command, tmp_path / "mixed")["rule"] == "energon-splits"
+    assert "--allow energon-splits" in eshuf.fail(*command, tmp_path / "mixed")
 
 
 def test_a_directory_bucket_is_read_and_written(eshuf, proxy, minio, tmp_path):

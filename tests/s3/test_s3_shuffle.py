@@ -203,7 +203,7 @@ def test_a_small_object_is_asked_for_whole(eshuf, proxy, bucket, tmp_path):
 def test_output_never_overwrites_and_a_failed_run_leaves_nothing(eshuf, proxy, bucket, tmp_path):
     path = write_records(tmp_path / "a.txt", lines(20_000))
     bucket.put("taken/shard-00000.txt", b"mine\n")
-    assert eshuf.code("shuffle", path, "-o", bucket.url("taken")) == "output_not_empty"
+    assert "not empty" in eshuf.fail("shuffle", path, "-o", bucket.url("taken"))
     proxy.meddle = lambda request: "deny" if "partNumber=2" in request.path else None
     assert "AccessDenied" in eshuf.fail("shuffle", path, "-o", bucket.url("out"), "--shards=1")
     proxy.meddle = lambda request: "deny" if "shard-00003" in request.path else None

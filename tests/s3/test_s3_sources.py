@@ -96,7 +96,7 @@ def test_a_load_is_not_confirmed_once_its_root_is_withdrawn(s3_cluster, proxy, b
 
     proxy.meddle = withdraw
     command = ("dataset", "add", "data", bucket.url("in/"), "--cache")
-    assert team.code(*command, env=straight_to(bucket, team)) == "outside_roots"
+    assert "not under the roots" in team.fail(*command, env=straight_to(bucket, team))
     assert team.datasets() == []
 
 

@@ -124,10 +124,10 @@ def test_a_second_run_takes_nothing_of_other_flags_or_inputs(s3_cluster, proxy, 
     put_input(bucket)
     fail_at_the_export(s3_cluster, proxy, bucket, "--seed=1")
     for flags in (["--seed=2"], [], ["--seed=1", "--repeat=2"], ["--seed=1", "--compress=zstd"]):
-        assert s3_cluster.code(*command(bucket, *flags)) == "output_not_empty"
+        assert "not empty" in s3_cluster.fail(*command(bucket, *flags))
     changed = [b"another\n", *RECORDS[1:]]
     put_input(bucket, changed)
-    assert s3_cluster.code(*command(bucket, "--seed=1")) == "output_not_empty"
+    assert "not empty" in s3_cluster.fail(*command(bucket, "--seed=1"))
     for key in bucket.list_keys():
         if key.startswith("out/"):
             bucket.server.call("DELETE", f"/{bucket.name}/{key}")
@@ -214,7 +214,7 @@ def test_refusals_leave_nothing_and_a_finished_output_stays(s3_cluster, bucket, 
     for _ in range(2):
         s3_cluster.run(*command(bucket, "--seed=1"))
     for flags in (["--seed=2"], [], ["--seed=1", "--repeat=2"]):
-        assert s3_cluster.code(*command(bucket, *flags)) == "output_not_empty"
+        assert "never overwritten" in s3_cluster.fail(*command(bucket, *flags))
     assert_output(bucket.download("out/", tmp_path / "out"), RECORDS, 1, shard_count=8)
     bucket.put("in/3.txt.gz", gzip.compress(b"".join(RECORDS))[:-20])
     for output, cause in (("in", "not empty"), ("other", "3.txt.gz")):

@@ -325,7 +325,7 @@ def test_an_index_left_in_place_must_be_under_the_roots_and_stay_as_it_is(cluste
     index, outside = data.with_suffix(".idx"), tmp_path / "a.idx"
     index.rename(outside)
     index.symlink_to(outside)
-    assert team.code("dataset", "add", "a", data, "--in-place") == "outside_roots"
+    assert "not under the roots" in team.fail("dataset", "add", "a", data, "--in-place")
     outside.rename(index)
     team.run("dataset", "add", "a", data, "--in-place")
     assert team.run("cat", team.shuffle("a", 42)) == in_order(SMALL)

@@ -102,9 +102,8 @@ def test_a_pattern_finds_its_job_once_the_earlier_is_gone(team, client, amounts)
     (second := client.submit("web*", epoch=1, **request)).wait()
     first.remove()
     assert client.submit("web*", epoch=1, **request).name == second.name
-    with pytest.raises(RefusedError) as refusal:
+    with pytest.raises(RefusedError, match="no job"):
         client.submit("web*", epoch=2, **request)
-    assert refusal.value.code == "no_job"
 
 
 def test_a_pattern_may_name_the_sources_of_a_recipe(client):

@@ -286,9 +286,8 @@ def test_a_read_only_token_trains_on_the_jobs_that_exist(cluster, name, tmp_path
     epochs = Client(cluster.url, token).epochs("web", range(3), seed=42, keep_last=2)
     for number in range(2):
         assert list(next(epochs)) == reference.shuffle(records, 42, number)
-    with pytest.raises(RefusedError) as refusal:
+    with pytest.raises(RefusedError, match="read-only"):
         next(epochs)
-    assert refusal.value.code == "read_only"
     assert team.json("jobs")["total"] == 2
 
 

@@ -89,8 +89,7 @@ class Job:
                 return
             if status["state"] in ("failed", "cancelled"):
                 cause = status.get("error") or "someone asked for that"
-                code = "job_failed" if status["state"] == "failed" else "job_cancelled"
-                raise RefusedError(f"job {self.name} is {status['state']}: {cause}", code=code)
+                raise RefusedError(f"job {self.name} is {status['state']}: {cause}")
             if deadline - time.monotonic() < 0.5:
                 phase = "short of copies" if committed else status["phase"]
                 raise TimeoutError(f"job {self.name} is still {phase}")

@@ -7,7 +7,7 @@ import urllib.parse
 import uuid
 from collections.abc import Iterator
 
-from eshuf.errors import EshufError, NotFoundError, QuotaError, RefusedError, UnavailableError
+from eshuf.errors import NotFoundError, QuotaError, RefusedError, UnavailableError
 from eshuf.net.connections import UnheardError, accepts_connections, request
 
 _TIMEOUT_SECONDS_MIN = 1.0
@@ -52,8 +52,7 @@ class Patience:
         return max(_TIMEOUT_SECONDS_MIN, min(timeout_seconds, half_left))
 
     def give_up(self, cause: object) -> UnavailableError:
-        code = cause.code if isinstance(cause, EshufError) else None
-        return UnavailableError(f"gave up after {self._seconds:g} s: {cause}", code=code)
+        return UnavailableError(f"gave up after {self._seconds:g} s: {cause}")
 
 
 class Api:
@@ -137,14 +136,13 @@ class Api:
         if "Eshuf-Rebuilding" in answer.headers:
             patience.note_rebuilding()
         if answer.status == 429 and "RateLimit-Limit" in answer.headers:
-            raise answer.error(UnheardError)
+            raise UnheardError(answer.describe())
         if answer.status >= 500:
-            raise answer.error(UnavailableError)
+            raise UnavailableError(answer.describe())
         if answer.status == 404 and answer.describe().startswith("no such path"):
-            message = f"{answer.describe()}: this package needs a newer cluster"
-            raise RefusedError(message, code="versions_differ")
+            raise RefusedError(f"{answer.describe()}: this package needs a newer cluster")
         if answer.status >= 300:
-            raise answer.error(_REFUSALS.get(answer.status, RefusedError))
+            raise _REFUSALS.get(answer.status, RefusedError)(answer.describe())
         self._urls = list(dict.fromkeys([url, *self._urls, *named]))
         return answer.body
 

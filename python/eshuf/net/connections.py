@@ -17,7 +17,7 @@ import urllib.parse
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
-from eshuf.errors import EshufError, UnavailableError
+from eshuf.errors import UnavailableError
 
 _IDLE_MAX = 128  # A process may have as few as 1,024 descriptors.
 _IDLE_SECONDS = 50.0  # Servers wait for 60.
@@ -34,13 +34,6 @@ class Answer(NamedTuple):
             return f"{json.loads(self.body)['error']} (HTTP {self.status})"
         except (ValueError, KeyError, TypeError):
             return f"HTTP {self.status}"
-
-    def error(self, error_type: type[EshufError]) -> EshufError:
-        try:
-            code = str(json.loads(self.body)["code"])
-        except (ValueError, KeyError, TypeError):
-            code = None
-        return error_type(self.describe(), code=code)
 
 
 class UnheardError(UnavailableError):

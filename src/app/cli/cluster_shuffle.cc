@@ -29,7 +29,6 @@
 #include "records/output/output_reader.h"
 #include "records/s3/location.h"
 #include "runtime/base/bytes.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -50,8 +49,22 @@ constexpr const char* kStored = "-stored";
 enum class Folder : uint8_t { kEmpty, kUnfinished, kFinished };
 
 Error Occupied(const std::string& folder, std::string_view by) {
-  return {codes::kOutputNotEmpty,
+  return {ErrorKind::kConflict,
           "{}: the output folder is not empty (it holds {}), and is never overwritten", folder, by};
+}
+
+// A failed export tells only its message, and not the kind of its error.
+bool IsOccupied(const Error& error) {
+  return std::string_view(error.what()).find(": the output folder is not empty (") !=
+         std::string_view::npos;
+}
+
+// Whether the cluster says that a job or a dataset does not exist.
+bool IsLossOfData(const Error& error) {
+  std::string_view message = error.what();
+  if (message.starts_with("there is ")) message.remove_prefix(std::string_view("there is ").size());
+  return message.starts_with("no job ") || message.starts_with("no dataset ") ||
+         (message.starts_with("dataset ") && message.ends_with(" was removed"));
 }
 
 // Refuses before the load what the export would refuse after it. Only the workers need the right to
@@ -128,9 +141,9 @@ class ClusterShuffle {
       NoteResult(job);
     } catch (const Error& error) {
       CleanUpAfter(error);
-      if (!error.Has(codes::kNoJob) && !error.Has(codes::kNoDataset)) throw;
+      if (!IsLossOfData(error)) throw;
       // Only the job could tell whether a folder that is finished by now has this run's records.
-      throw Error(error.code(),
+      throw Error(error.kind(),
                   "{}: this command's data was removed from the cluster ({}), as when another "
                   "`shuffle --cluster` writes the same folder. Run it again to check or finish "
                   "the folder",
@@ -139,7 +152,7 @@ class ClusterShuffle {
     try {
       holdings_.RemoveDatasetsBut({});
     } catch (const Error& error) {
-      throw Error(error.code(), "{} is whole, but its data may still be on the cluster: {}", path_,
+      throw Error(error.kind(), "{} is whole, but its data may still be on the cluster: {}", path_,
                   error.what());
     }
     return result_;
@@ -344,8 +357,7 @@ class ClusterShuffle {
 
   // What an earlier run has loaded outlasts a typing error in this one.
   void CleanUpAfter(const Error& failure) {
-    const bool would_fail_again = failure.kind() == ErrorKind::kInvalid ||
-                                  failure.Has(codes::kOutputNotEmpty) ||
+    const bool would_fail_again = failure.kind() == ErrorKind::kInvalid || IsOccupied(failure) ||
                                   folder_ == Folder::kFinished || has_pipes_;
     try {
       if (would_fail_again) holdings_.RemoveAllButEarlier();

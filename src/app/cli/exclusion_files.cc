@@ -90,7 +90,7 @@ void ReadList(const pb::InputFile& file, ExclusionReader& reader) {
     try {
       lines.Add(chunk, chunk.size() < kChunkBytes);
     } catch (const Error& error) {
-      throw Error(error.code(), "{}, line {}: {}", file.path(), number, error.what());
+      throw Error(error.kind(), "{}, line {}: {}", file.path(), number, error.what());
     }
   }
   source.CheckUnchanged();

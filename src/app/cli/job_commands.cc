@@ -143,8 +143,7 @@ Task<> RemoveOne(ApiClient& api, std::string job, Json& result) {
   if (answer.ok() || answer.Is(ErrorKind::kUnavailable)) {
     result = answer.value();
   } else {
-    result = {{"job", job}, {"removed", false}};
-    result.update(JsonOf(answer.error()));
+    result = {{"job", job}, {"removed", false}, {"error", answer.error().what()}};
   }
 }
 

@@ -3,13 +3,9 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
-#include <algorithm>
 #include <cerrno>
 #include <cstdio>
 #include <exception>
-#include <nlohmann/json.hpp>
-#include <span>
-#include <string_view>
 
 #include "app/cli/arrow_program.h"
 #include "app/cli/commands.h"
@@ -18,7 +14,6 @@
 #include "app/cli/table.h"
 #include "records/input/parquet_library.h"
 #include "runtime/base/error.h"
-#include "runtime/net/http.h"
 
 namespace {
 
@@ -41,16 +36,6 @@ void IgnoreFailuresOfStandardError() {
   std::setvbuf(stderr, nullptr, _IONBF, 0);
 }
 
-// Standard output stays as it is, since a command may have printed its result before it failed.
-void TellCodeIfAsked(std::span<char*> arguments, const eshuf::Error& error) {
-  const auto options_end = std::ranges::find(arguments, std::string_view("--"));
-  if (std::find(arguments.begin(), options_end, std::string_view("--json")) == options_end) return;
-  const bool only_ascii = true;  // A file's name must not steer a terminal.
-  fmt::print(
-      stderr, "{}\n",
-      eshuf::JsonOf(error).dump(-1, ' ', only_ascii, nlohmann::json::error_handler_t::replace));
-}
-
 int Run(int argc, char** argv) {
   FillClosedStreams();
   IgnoreFailuresOfStandardError();
@@ -59,12 +44,7 @@ int Run(int argc, char** argv) {
   eshuf::RefuseUnknownCommands(app, {argv + 1, argv + argc});
   eshuf::RefuseMissingValues(app, {argv, argv + argc});
   try {
-    app.parse(argc, argv);
-  } catch (const CLI::ParseError& error) {
-    const int status = app.exit(error);  // It is 0 for --help.
-    if (status != 0)
-      TellCodeIfAsked({argv, argv + argc}, {eshuf::ErrorKind::kInvalid, "{}", error.what()});
-    return status;
+    CLI11_PARSE(app, argc, argv);
   } catch (const eshuf::ArrowNeeded&) {
     eshuf::RunAsArrowProgram(argv);
   }
@@ -79,11 +59,6 @@ int main(int argc, char** argv) {
     return Run(argc, argv);
   } catch (const std::exception& error) {
     fmt::print(stderr, "eshuf: {}\n", eshuf::Printable(error.what(), "\n"));
-    const auto* known = dynamic_cast<const eshuf::Error*>(&error);
-    TellCodeIfAsked({argv, argv + argc},
-                    known != nullptr
-                        ? *known
-                        : eshuf::Error(eshuf::ErrorKind::kUnavailable, "{}", error.what()));
     return 1;
   }
 }

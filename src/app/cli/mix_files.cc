@@ -45,7 +45,7 @@ Recipe ReadRecipe(const std::string& path) {
   try {
     return ParseRecipe(ParseText(std::string(std::istreambuf_iterator(file), {})));
   } catch (const Error& error) {
-    throw Error(error.code(), "{}: {}", path, error.what());
+    throw Error(error.kind(), "{}: {}", path, error.what());
   }
 }
 

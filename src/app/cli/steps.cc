@@ -18,7 +18,6 @@
 #include "records/s3/location.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
-#include "runtime/base/error_codes.h"
 #include "runtime/io/machine_limits.h"
 
 namespace eshuf {
@@ -86,7 +85,7 @@ void ExportByWorkers(Connection& cluster, const ExportOptions& options, Progress
     bar.ShowBytes("exporting", status.at("bytes_done"), status.at("bytes"));
   }
   if (status.at("state") != "done") {
-    throw ErrorIn(status, ErrorKind::kUnavailable);
+    throw Error(ErrorKind::kUnavailable, "{}", TextAt(status, "error"));
   }
 }
 
@@ -113,10 +112,11 @@ bool HasEnded(const Json& job) { return job["state"] != "queued" && job["state"]
 
 void CheckNotAborted(const Json& job) {
   if (TextAt(job, "state") == "failed") {
-    throw Error(codes::kJobFailed, "job {} failed: {}", TextAt(job, "job"), TextAt(job, "error"));
+    throw Error(ErrorKind::kConflict, "job {} failed: {}", TextAt(job, "job"),
+                TextAt(job, "error"));
   }
   if (TextAt(job, "state") == "cancelled") {
-    throw Error(codes::kJobCancelled, "job {} was cancelled", TextAt(job, "job"));
+    throw Error(ErrorKind::kConflict, "job {} was cancelled", TextAt(job, "job"));
   }
 }
 

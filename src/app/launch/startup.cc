@@ -91,7 +91,7 @@ class Startup {
         co_return;
       } catch (const Error& error) {
         if (tries == kStartsMax) {
-          throw Error(error.code(), "{}; nothing was started", error.what());
+          throw Error(error.kind(), "{}; nothing was started", error.what());
         }
       }
       co_await host_->Sleep(kPauseBeforeRetry);

@@ -12,7 +12,6 @@
 #include "runtime/base/bytes.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/error.h"
-#include "runtime/base/error_codes.h"
 #include "runtime/io/host.h"
 
 namespace eshuf {
@@ -179,20 +178,20 @@ void RequireSamePart(const pb::UploadRequest& upload, const pb::PartSummary& arr
   const std::string part =
       upload.parts() > 1 ? fmt::format("part {}/{} of ", upload.part(), upload.parts()) : "";
   if (same_records && arrived.cached()) {
-    throw Error(codes::kDatasetDiffers,
+    throw Error(ErrorKind::kConflict,
                 "{}dataset {} was added with --cache, so the cluster has one copy and still needs "
                 "its source. Choose another name, or remove it with `eshuf dataset rm`",
                 part, upload.dataset());
   }
   if (same_records) {
-    throw Error(codes::kDatasetDiffers,
+    throw Error(ErrorKind::kConflict,
                 "{}dataset {} was added --in-place, {}. Choose another name, or remove it with "
                 "`eshuf dataset rm`",
                 part, upload.dataset(),
                 sent.in_place() == 0 ? "so the cluster has no copy and still needs its files"
                                      : "from files with other paths or times");
   }
-  throw Error(codes::kDatasetDiffers,
+  throw Error(ErrorKind::kConflict,
               "{}dataset {} already exists with different records ({} of format {}). A dataset "
               "never changes: choose another name, or remove it with `eshuf dataset rm`",
               part, upload.dataset(), arrived.digest().records(), arrived.format().name());

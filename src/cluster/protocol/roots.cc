@@ -14,7 +14,6 @@
 #include "records/files/posix_files.h"
 #include "records/files/watchdog.h"
 #include "runtime/base/error.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -79,7 +78,7 @@ bool IsUnder(const std::string& path, const std::string& root) {
 }
 
 Error Outside(std::string_view path, std::string_view team, std::string_view remark = "") {
-  return {codes::kOutsideRoots,
+  return {ErrorKind::kDenied,
           "{0} is not under the roots of team {1}{2}; an administrator can give it one with "
           "`eshuf team set {1} --root FOLDER`",
           path, team, remark};

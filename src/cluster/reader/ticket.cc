@@ -5,7 +5,6 @@
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
 #include "runtime/base/error.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -48,7 +47,7 @@ pb::Bearer CheckTicket(std::string_view secret, std::string_view ticket, int64_t
     throw Error(ErrorKind::kDenied, "this address was not signed by this cluster");
   }
   if (std::cmp_less(expires, unix_seconds)) {
-    throw Error(codes::kAddressExpired, "this address has expired; `eshuf urls` gives new ones");
+    throw Error(ErrorKind::kDenied, "this address has expired; `eshuf urls` gives new ones");
   }
   return bearer;
 }

@@ -34,7 +34,7 @@ Manifest ManifestIn(std::string_view folder) {
   try {
     return ParseManifest(ReadFile(path).value_or(""));
   } catch (const Error& error) {
-    throw Error(error.code(), "{}: {}", path, error.what());
+    throw Error(error.kind(), "{}: {}", path, error.what());
   }
 }
 

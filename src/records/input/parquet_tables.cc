@@ -120,7 +120,7 @@ pb::ParquetSchema SchemaOfAll(std::span<const pb::InputFile> files, const Roots&
         DropRowNumbersUnlessShared(joined, schemas[i]);
         JoinSchemas(joined, schemas[i]);
       } catch (const Error& error) {
-        throw Error(error.code(), "{}: its schema differs from that of {}: {}", files[i].path(),
+        throw Error(error.kind(), "{}: its schema differs from that of {}: {}", files[i].path(),
                     first, error.what());
       }
     }

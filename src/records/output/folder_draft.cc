@@ -19,7 +19,6 @@
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
 #include "runtime/base/error.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -166,7 +165,7 @@ void FolderDraft::CheckRenames() {
 void FolderDraft::CheckEmpty() const {
   for (const std::string& name : posix::Names(path_)) {
     if (name.starts_with(kDraftName) || name == "lost+found") continue;
-    throw Error(codes::kOutputNotEmpty,
+    throw Error(ErrorKind::kConflict,
                 "{}: the output folder is not empty (it holds {}), and is never overwritten", path_,
                 name);
   }

@@ -205,7 +205,7 @@ Manifest ReadManifest(const std::string& folder) {
   try {
     return ParseManifest(*json);
   } catch (const Error& error) {
-    throw Error(error.code(), "{}: {}", path, error.what());
+    throw Error(error.kind(), "{}: {}", path, error.what());
   }
 }
 

@@ -25,7 +25,6 @@
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
 #include "runtime/base/error.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 
@@ -157,7 +156,7 @@ void S3Draft::Publish() {
 void S3Draft::CheckEmpty() const {
   for (const std::string& name : StorageFor(folder_).Names(folder_)) {
     if (name.starts_with(kDraftName)) continue;
-    throw Error(codes::kOutputNotEmpty,
+    throw Error(ErrorKind::kConflict,
                 "{}: the output folder is not empty (it holds {}), and is never overwritten",
                 folder_, name);
   }

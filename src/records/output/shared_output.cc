@@ -18,7 +18,6 @@
 #include "records/s3/open_uploads.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/crypto.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -29,7 +28,7 @@ constexpr int kTriesMax = 10;
 size_t ShardsAtOnce(const std::string& folder) { return IsS3Url(folder) ? 64 : 1; }
 
 Error Occupied(const std::string& folder, std::string_view by) {
-  return {codes::kOutputNotEmpty,
+  return {ErrorKind::kConflict,
           "{}: the output folder is not empty (it holds {}), and is never overwritten", folder, by};
 }
 

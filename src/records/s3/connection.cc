@@ -179,7 +179,7 @@ std::string RegionIn(const HttpResponse& response) {
 // Throws once that has lasted too long.
 void EndureThrottling(const S3Location& location, const Error& error, Duration lasted) {
   if (lasted > kThrottlingMax) {
-    throw Error(error.code(), "{}: {}, for {:.0f} s now", location.Url(), error.what(),
+    throw Error(error.kind(), "{}: {}, for {:.0f} s now", location.Url(), error.what(),
                 Seconds(lasted));
   }
   if (lasted < kThrottlingWorthTelling || TheShared().told_of_throttling.exchange(true)) return;
@@ -355,7 +355,7 @@ Task<> S3Connection::Repeat(const S3Location& location, std::function<Task<>()> 
       const bool used_up = set ? failures >= *set : HasTriedEnough(failures, asked - failing_since);
       if (error.kind() != ErrorKind::kUnavailable || used_up ||
           (failures >= kAttemptsBeforeAnyAnswer && !TheShared().ever_answered)) {
-        throw Error(error.code(), "{}: {}{}", location.Url(), error.what(),
+        throw Error(error.kind(), "{}: {}{}", location.Url(), error.what(),
                     set && failures >= *set && error.kind() == ErrorKind::kUnavailable
                         ? " (AWS_MAX_ATTEMPTS allows no more)"
                         : "");

@@ -4,7 +4,6 @@
 #include <fmt/core.h>
 
 #include <cstdint>
-#include <memory>
 #include <source_location>
 #include <stdexcept>
 #include <string>
@@ -24,16 +23,6 @@ enum class ErrorKind : uint8_t {
   kExhausted = 7,    // Out of disk, quota or rate.
 };
 
-// What a program compares to tell failures apart. error_codes.h lists the names.
-struct ErrorCode {
-  ErrorKind kind;
-  std::string_view name;    // If this is empty, an Error takes the name of the kind.
-  std::string_view rule{};  // For refused input, the rule that `--allow` turns off.
-
-  // The same cause, where the caller can do something else about it.
-  [[nodiscard]] constexpr ErrorCode As(ErrorKind other) const { return {other, name, rule}; }
-};
-
 // The message says where it happened and, if there is one, what to do.
 class Error : public std::runtime_error {
  public:
@@ -41,22 +30,10 @@ class Error : public std::runtime_error {
   Error(ErrorKind kind, fmt::format_string<Args...> message, Args&&... args)
       : std::runtime_error(fmt::format(message, std::forward<Args>(args)...)), kind_(kind) {}
 
-  template <typename... Args>
-  Error(const ErrorCode& code, fmt::format_string<Args...> message, Args&&... args)
-      : Error(code.kind, message, std::forward<Args>(args)...) {
-    KeepNames(code);
-  }
-
   [[nodiscard]] ErrorKind kind() const { return kind_; }
-  [[nodiscard]] ErrorCode code() const;  // Its names are valid as long as this error is.
-  [[nodiscard]] bool Has(const ErrorCode& other) const { return code().name == other.name; }
 
  private:
-  struct Names;
-  void KeepNames(const ErrorCode& code);
-
   ErrorKind kind_;
-  std::shared_ptr<const Names> names_;  // Shared, so that copying an error cannot throw.
 };
 
 // "`what`: the text of `code`", with the kind that fits that errno value.

@@ -220,8 +220,7 @@ Task<Channel::Sent> Channel::SendFrames(std::span<char> buffer, uint64_t bytes,
 Task<> Channel::SendSignOfLife() { return WriteMessage(kDataFrame, ""); }
 
 Task<> Channel::SendError(const Error& error) {
-  std::string bytes =
-      fmt::format("{}{} {}", static_cast<char>(error.kind()), error.code().name, error.what());
+  std::string bytes = static_cast<char>(error.kind()) + std::string(error.what());
   if (!ciphers_) return SendClear(ClearFrame(kErrorFrame, bytes));
   return WriteMessage(kErrorFrame, std::move(bytes));
 }
@@ -312,11 +311,8 @@ Task<> Channel::ReadHeader() {
   }
   if (header_.type != kErrorFrame) co_return;
   const std::string text = co_await ReadMessage();
-  const size_t space = text.find(' ', 1);
-  if (space == std::string::npos) throw Broken("carried an error without a code");
-  const ErrorCode code{static_cast<ErrorKind>(text[0]),
-                       std::string_view(text).substr(1, space - 1)};
-  throw Error(code, "{}", std::string_view(text).substr(space + 1));
+  if (text.empty()) throw Broken("carried an empty error");
+  throw Error(static_cast<ErrorKind>(text[0]), "{}", std::string_view(text).substr(1));
 }
 
 Task<std::string> Channel::ReadMessage() {

@@ -13,7 +13,7 @@ namespace eshuf {
 
 // Of frames, clear or sealed. Any other type is the id of a message's type.
 inline constexpr uint32_t kDataFrame = 0;
-inline constexpr uint32_t kErrorFrame = 1;  // An ErrorKind's byte, the code, a space, the text.
+inline constexpr uint32_t kErrorFrame = 1;  // An ErrorKind's byte, and the text.
 inline constexpr uint32_t kPackedFrame = 2;
 
 struct ClearHeader {

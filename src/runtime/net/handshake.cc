@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "runtime/base/crypto.h"
-#include "runtime/base/error_codes.h"
 #include "runtime/net/clear_frame.h"
 #include "runtime/net/record_cipher.h"
 
@@ -66,7 +65,7 @@ Ciphers CiphersFor(const pb::Pass& pass, const pb::Challenge& challenge, const p
 void RequireSameVersion(uint32_t protocol, std::string_view other, ErrorKind kind) {
   if (protocol == kProtocolVersion) return;
   const bool older = protocol < kProtocolVersion;
-  throw Error(codes::kVersionsDiffer.As(kind),
+  throw Error(kind,
               "versions differ: {} speaks protocol {}, of {} eshuf, and its peer protocol {}. "
               "Upgrade all of the cluster's processes and clients to the same release",
               other, std::max(protocol, 1U), older ? "an older" : "a newer", kProtocolVersion);

@@ -91,24 +91,8 @@ HttpResponse JsonResponse(const nlohmann::json& body) {
           .body = body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + '\n'};
 }
 
-nlohmann::json JsonOf(const Error& error) {
-  const ErrorCode code = error.code();
-  nlohmann::json object{{"error", error.what()}, {"code", code.name}};
-  if (!code.rule.empty()) object["rule"] = code.rule;
-  return object;
-}
-
-Error ErrorIn(const nlohmann::json& object, ErrorKind kind) {
-  const auto text = [&](const char* field) -> std::string_view {
-    const auto found = object.find(field);
-    if (found == object.end() || !found->is_string()) return "";
-    return found->get_ref<const std::string&>();
-  };
-  return {ErrorCode{kind, text("code"), text("rule")}, "{}", text("error")};
-}
-
 HttpResponse ErrorResponse(const Error& error) {
-  HttpResponse response = JsonResponse(JsonOf(error));
+  HttpResponse response = JsonResponse({{"error", error.what()}});
   response.status = StatusOf(error.kind());
   if (response.status == 503 || response.status == 429) response.headers["retry-after"] = "1";
   return response;
@@ -118,7 +102,7 @@ Error ErrorOf(const HttpResponse& response) {
   const ErrorKind kind = KindOf(response.status);
   const auto body = nlohmann::json::parse(response.body, nullptr, /*allow_exceptions=*/false);
   if (const auto message = body.find("error"); message != body.end() && message->is_string()) {
-    return ErrorIn(body, kind);
+    return {kind, "{}", message->get_ref<const std::string&>()};
   }
   // Some other server's page, which may be long and must not steer a terminal.
   std::string quoted = response.body.substr(0, kQuotedBodyBytesMax);

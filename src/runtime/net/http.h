@@ -45,13 +45,7 @@ std::string PercentDecode(std::string_view text);  // Throws kInvalid.
 // Bytes that are not UTF-8 become U+FFFD.
 HttpResponse JsonResponse(const nlohmann::json& body);
 
-// {"error": message, "code": name}, and the "rule" if there is one.
-nlohmann::json JsonOf(const Error& error);
-
-// The reverse, for an object whose "error" is a string. It may lack the code.
-Error ErrorIn(const nlohmann::json& object, ErrorKind kind);
-
-// The error's JSON with the kind's status: 400, 404, 409, 403, 503, 503 and 429 in the order of
+// {"error": message} with the kind's status: 400, 404, 409, 403, 503, 503 and 429 in the order of
 // ErrorKind. A 503 or 429 has Retry-After.
 HttpResponse ErrorResponse(const Error& error);
 

@@ -125,7 +125,7 @@ class TlsNetwork final : public Network {
     ExpectName(session.get(), name_.empty() ? SplitAddress(address).host : name_);
     auto stream = std::make_unique<TlsStream>(std::move(plain), std::move(session));
     const Result<> done = co_await Try(stream->Handshake());
-    if (!done.ok()) throw Error(done.error().code(), "{}: {}", address, done.error().what());
+    if (!done.ok()) throw Error(done.error().kind(), "{}: {}", address, done.error().what());
     co_return stream;
   }
 

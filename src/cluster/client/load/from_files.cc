@@ -17,7 +17,6 @@
 #include "cluster/protocol/load_timing.h"
 #include "records/format/parquet_header.h"
 #include "records/s3/location.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -189,9 +188,7 @@ class FileLoader : public UnitLoader {
     Result<> read = co_await Try(HaveRead(number));
     unit.by_worker = read.ok();
     if (cache_ && read.Is(ErrorKind::kNotFound)) {
-      const bool is_outside = read.error().Has(codes::kOutsideRoots);
-      const ErrorCode code{ErrorKind::kInvalid, is_outside ? codes::kOutsideRoots.name : ""};
-      throw Error(code, "--cache is refused, since {}", read.error().what());
+      throw Error(ErrorKind::kInvalid, "--cache is refused, since {}", read.error().what());
     }
     // Workers take rows of Parquet only up to a quarter of the largest record.
     const bool may_be_too_large =

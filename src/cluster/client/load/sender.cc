@@ -93,7 +93,7 @@ void Setbacks::GiveUpIfLate(Duration grace) {
   }
   session_->ThrowIfLapsed(ErrorKind::kUnavailable);
   const bool is_full = cause.kind() == ErrorKind::kExhausted;
-  throw Error(is_full ? cause.code() : ErrorCode{ErrorKind::kUnavailable, ""},
+  throw Error(is_full ? cause.kind() : ErrorKind::kUnavailable,
               "could not store {} copies on different machines in {:.0f} s: {}",
               session_->grant().copies(), Seconds(OutageTolerated()), cause.what());
 }

@@ -17,7 +17,6 @@
 #include "cluster/protocol/load_timing.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -77,7 +76,7 @@ class Upload {
            session_->last_failure().kind() != ErrorKind::kExhausted) {
       co_await session_->host().Sleep(kRenewalGapMin);
     }
-    throw Error(codes::kNoRoom, "the disks have too little room for plain records");
+    throw Error(ErrorKind::kExhausted, "the disks have too little room for plain records");
   }
 
   Task<> LoadAndSeal() {

@@ -23,7 +23,6 @@
 #include "cluster/reader/fresh_answers.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -55,7 +54,7 @@ std::string FromHex(const std::string& digits) {
 
 Task<> RequireNotLost(CoordinatorContext& coordinator) {
   if (!co_await IsMetadataLost(coordinator)) co_return;
-  throw Error(codes::kMetadataLost,
+  throw Error(ErrorKind::kConflict,
               "the cluster has lost its metadata, so an earlier backup is not replaced, and no new "
               "one is taken; restore a backup first");
 }

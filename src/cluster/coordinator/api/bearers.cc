@@ -2,7 +2,6 @@
 
 #include "cluster/coordinator/catalog/grants.h"
 #include "cluster/protocol/ids.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -31,7 +30,7 @@ Task<std::string> ConfirmBearer(ReadContext& reads, pb::Bearer bearer) {
   const std::optional<Principal> holder =
       co_await reads.coordinator.gatekeeper.HolderOf(bearer.token_hash());
   if (!holder)
-    throw Error(codes::kBadToken,
+    throw Error(ErrorKind::kDenied,
                 "the token that this was given for is revoked or has expired, or its team is "
                 "closed after a restore");
   if (bearer.job() == 0) co_return holder->team.name();

@@ -9,7 +9,6 @@
 
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/http/refusals.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -27,7 +26,7 @@ Task<HttpResponse> List(Events& events, const ApiCall& call) {
   if (!team.empty()) CheckName("team", team);
   if (!call.caller.admin) {
     if (!team.empty() && team != call.caller.team.name()) {
-      throw Error(codes::kNeedsAdmin, "another team's events need an administrator's token");
+      throw Error(ErrorKind::kDenied, "another team's events need an administrator's token");
     }
     team = call.caller.team.name();
   }

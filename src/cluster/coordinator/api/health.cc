@@ -9,7 +9,6 @@
 #include <string>
 #include <vector>
 
-#include "cluster/coordinator/api/health_codes.h"
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/closed_teams.h"
 #include "cluster/coordinator/catalog/quota.h"
@@ -18,7 +17,6 @@
 #include "cluster/coordinator/probes/who_answers.h"
 #include "cluster/protocol/control.pb.h"
 #include "cluster/protocol/timing.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -45,18 +43,6 @@ std::string_view DiskTrouble(const Member& worker) {
   return said.disk_stalls() ? "it hangs, or is very slow" : "";
 }
 
-// The two lists are in the same order.
-void AddProblem(json& health, ProblemCode code, const std::string& text) {
-  health["problems"].push_back(text);
-  health["problem_codes"].push_back(code.name);
-}
-
-ProblemCode CodeOfFailedCheck(const Error& failure) {
-  if (failure.Has(codes::kMetadataLost)) return problems::kMetadataLost;
-  if (failure.Has(codes::kRestoreUnfinished)) return problems::kRestoreUnfinished;
-  return problems::kCheckFailed;
-}
-
 // Each step fills in its part of the answer, and adds what is wrong there.
 class Look {
  public:
@@ -78,29 +64,24 @@ class Look {
     Folders();
     Racks();
     Machines();
-    ProblemWith(problems::kCertificateExpired,
-                "processes whose TLS certificate has expired; renew it and restart them", expired_);
-    ProblemWith(problems::kCertificateEarly, "processes whose TLS certificate is not yet valid",
-                early_);
-    ProblemWith(problems::kCertificateMisnamed,
-                "processes whose TLS certificate lacks the name that they advertise", misnamed_);
-    if (versions_.size() > 1)
-      Problem(problems::kVersionsDiffer, "processes run different versions of eshuf");
-    health_.update({{"healthy", problems_.empty()}, {"versions", versions_}});
-    for (const auto& [text, code] : problems_) AddProblem(health_, code, text);
+    ProblemWith("processes whose TLS certificate has expired; renew it and restart them", expired_);
+    ProblemWith("processes whose TLS certificate is not yet valid", early_);
+    ProblemWith("processes whose TLS certificate lacks the name that they advertise", misnamed_);
+    if (versions_.size() > 1) Problem("processes run different versions of eshuf");
+    health_.update(
+        {{"healthy", problems_.empty()}, {"problems", problems_}, {"versions", versions_}});
     co_return std::move(health_);
   }
 
  private:
   template <typename... Args>
-  void Problem(ProblemCode code, fmt::format_string<Args...> text, Args&&... args) {
-    problems_.emplace(fmt::format(text, std::forward<Args>(args)...), code);
+  void Problem(fmt::format_string<Args...> text, Args&&... args) {
+    problems_.insert(fmt::format(text, std::forward<Args>(args)...));
   }
 
-  void ProblemWith(ProblemCode code, std::string_view what, std::span<const std::string> names) {
+  void ProblemWith(std::string_view what, std::span<const std::string> names) {
     if (names.empty()) return;
-    Problem(code, "{}: {}{}", what,
-            fmt::join(names.first(std::min(names.size(), kNamesShownMax)), ", "),
+    Problem("{}: {}{}", what, fmt::join(names.first(std::min(names.size(), kNamesShownMax)), ", "),
             names.size() > kNamesShownMax ? ", and more" : "");
   }
 
@@ -109,16 +90,13 @@ class Look {
     const bool quorum = 2 * std::ranges::count_if(members, &MetaMember::votes) >
                         std::ranges::count(members, false, &MetaMember::unlisted);
     const bool full = std::ranges::any_of(members, &MetaMember::full);
-    if (!quorum)
-      Problem(problems::kEtcdNoQuorum,
-              "etcd has no quorum, so no job can start, commit or be opened");
-    if (full) Problem(problems::kEtcdFull, "etcd is out of space, and refuses writes");
+    if (!quorum) Problem("etcd has no quorum, so no job can start, commit or be opened");
+    if (full) Problem("etcd is out of space, and refuses writes");
     json listed = json::array();
     for (const MetaMember& member : members) {
       const char* state = member.version.empty() ? "down" : "without a vote";
       if (member.unlisted) state = "not in --coordinators";
-      if (!member.votes)
-        Problem(problems::kEtcdMemberNotVoting, "etcd member {} is {}", member.address, state);
+      if (!member.votes) Problem("etcd member {} is {}", member.address, state);
       listed.push_back({{"address", member.address},
                         {"state", member.votes ? "voting" : state},
                         {"version", member.version},
@@ -129,7 +107,7 @@ class Look {
     for (const auto step : {&Look::Teams, &Look::Losses, &Look::Closed, &Look::Withheld,
                             &Look::Sources, &Look::Healing}) {
       const Result<> done = co_await Try((this->*step)());
-      if (!done.ok()) Problem(CodeOfFailedCheck(done.error()), "{}", done.error().what());
+      if (!done.ok()) Problem("{}", done.error().what());
     }
   }
 
@@ -149,18 +127,15 @@ class Look {
         co_await Try(coordinator_->fleet.rpc.Ask<pb::ProbeReply>(peer, probe, kProbeTimeout));
     described = {{"address", address}, {"state", "down"}};
     if (!reply.ok()) {
-      Problem(problems::kCoordinatorDown, "coordinator {} is down: {}", address,
-              reply.error().what());
+      Problem("coordinator {} is down: {}", address, reply.error().what());
       if (IsOtherRelease(reply.error())) ++versions_["another"];
       co_return;
     }
     const pb::ProbeReply& probed = reply.value();
     if (!probed.ready())
-      Problem(problems::kCoordinatorNotReady,
-              "coordinator {} is starting, or cut off from etcd or the workers", address);
+      Problem("coordinator {} is starting, or cut off from etcd or the workers", address);
     if (probed.mirror_is_full()) {
-      Problem(problems::kCoordinatorDiskFull,
-              "the disk of the coordinator at {} is too full for the lists of datasets' blocks",
+      Problem("the disk of the coordinator at {} is too full for the lists of datasets' blocks",
               address);
     }
     described.update({{"state", probed.ready() ? "ready" : "not ready"},
@@ -185,7 +160,7 @@ class Look {
     if (others.empty()) co_return;
     versions_["another"] += others.size();
     std::ranges::sort(others);
-    ProblemWith(problems::kWorkerOtherRelease, "workers of another release", others);
+    ProblemWith("workers of another release", others);
   }
 
   Task<> Greet(const pb::Heartbeat& worker, std::vector<std::string>& others) {
@@ -200,7 +175,7 @@ class Look {
   }
 
   Task<> Paths() {
-    ProblemWith(problems::kWorkerBlocked, "workers behind a fault of the network or a firewall",
+    ProblemWith("workers behind a fault of the network or a firewall",
                 co_await FindBrokenPaths(coordinator_->fleet, coordinator_->options.machine,
                                          coordinator_->options.all_addresses));
   }
@@ -231,19 +206,17 @@ class Look {
       ++versions_[member->heartbeat.version()];
     }
     health_["workers"] = {{"live", live}, {"draining", draining}, {"silent", silent.size()}};
-    if (live == 0) Problem(problems::kNoWorkers, "no worker takes data");
-    ProblemWith(problems::kWorkerSilent, "silent workers", silent);
-    ProblemWith(problems::kDiskFailing, "workers with a failing or read-only disk", failing);
+    if (live == 0) Problem("no worker takes data");
+    ProblemWith("silent workers", silent);
+    ProblemWith("workers with a failing or read-only disk", failing);
     std::vector<std::string> duplicates;
     std::vector<std::string> namesakes;
     for (const auto& [incarnation, duplicate] : membership.duplicates()) {
       (duplicate.only_by_name ? namesakes : duplicates).push_back(duplicate.description);
     }
-    ProblemWith(problems::kWorkerNameTaken,
-                "refused workers; stop them, or give each node its own --advertise or --port",
+    ProblemWith("refused workers; stop them, or give each node its own --advertise or --port",
                 namesakes);
-    ProblemWith(problems::kFolderCopied,
-                "refused workers, whose folders are copies and must be emptied", duplicates);
+    ProblemWith("refused workers, whose folders are copies and must be emptied", duplicates);
   }
 
   void Folders() {
@@ -251,12 +224,10 @@ class Look {
     const uint64_t id = folders.own().id;
     health_["cluster"] = id == 0 ? json() : json(IdText(id));
     if (const auto refused = folders.Refused(); !refused.empty()) {
-      Problem(problems::kFolderForeign, "refused folders, which belong to another cluster: {}",
-              DescribeClaims(refused));
+      Problem("refused folders, which belong to another cluster: {}", DescribeClaims(refused));
     }
     if (id == 0 && folders.own().metadata != OwnCluster::Metadata::kUnread && folders.AnyClaim()) {
-      Problem(problems::kClusterIdMissing,
-              "the metadata names no cluster, but folders belong to {}. Stop any that were lent",
+      Problem("the metadata names no cluster, but folders belong to {}. Stop any that were lent",
               DescribeClaims(folders.Claims()));
     }
   }
@@ -271,7 +242,6 @@ class Look {
       joined.insert(fmt::format("{} with {}", member->site.machine, member->machine()));
     }
     ProblemWith(
-        problems::kMachinesShareHost,
         "machine names that share a host, which leaves too few machines for all copies; add hosts, "
         "or give each host one --machine",
         std::vector(joined.begin(), joined.end()));
@@ -288,8 +258,7 @@ class Look {
       if (hosts.size() < 2) continue;
       shared[rack] = hosts;
       if (has_free_rack)
-        Problem(problems::kMetadataSharesRack,
-                "metadata hosts share the rack {}, though other racks have none: {}", rack,
+        Problem("metadata hosts share the rack {}, though other racks have none: {}", rack,
                 fmt::join(hosts, ", "));
     }
   }
@@ -312,10 +281,10 @@ class Look {
     const Result<> found = co_await Try(coordinator_->gatekeeper.RequireMetadata());
     has_metadata_ = found.ok();
     if (const size_t orphans = co_await losses_->CountOrphans(*coordinator_); orphans > 0) {
-      Problem(problems::kOrphans,
-              "datasets or epochs on the workers that the metadata does not know: {}. Restore the "
-              "newest backup, which may bring them back. `eshuf orphans` lists them",
-              orphans);
+      Problem(
+          "datasets or epochs on the workers that the metadata does not know: {}. Restore the "
+          "newest backup, which may bring them back. `eshuf orphans` lists them",
+          orphans);
     } else {
       found.ThrowIfFailed();
     }
@@ -325,7 +294,6 @@ class Look {
     const std::set<std::string> closed = co_await ListClosedTeams(coordinator_->catalog.meta);
     if (closed.empty()) co_return;
     Problem(
-        problems::kTeamClosed,
         "teams that are closed, since the metadata has gone back in time: {}. `eshuf team list` "
         "shows them; give each to `eshuf team confirm`",
         closed.size());
@@ -339,7 +307,6 @@ class Look {
     };
     if (const auto count = std::ranges::count_if(datasets, is_withheld); count > 0) {
       Problem(
-          problems::kDatasetWithheld,
           "datasets that were removed and have come back with older metadata: {}. `eshuf dataset "
           "list` shows them as withheld; give each to `dataset rm` or `dataset keep`",
           count);
@@ -348,8 +315,7 @@ class Look {
 
   Task<> Sources() {
     if (const size_t gone = co_await sources_->Look(*coordinator_); gone > 0) {
-      Problem(problems::kCachesUnreadable, "caches that cannot be read from their source again: {}",
-              gone);
+      Problem("caches that cannot be read from their source again: {}", gone);
     }
   }
 
@@ -373,8 +339,7 @@ class Look {
     const HealingReport& report = status.report;
     const Shortfall& left = report.left;
     if (!status.current)
-      Problem(problems::kCopiesUnchecked,
-              "copies have not been checked since the workers or the healer changed");
+      Problem("copies have not been checked since the workers or the healer changed");
     // An old report can still tell of damage, but not that there is none.
     if (status.current || left.copies_missing != 0 || left.blobs_lost != 0) {
       health_["healing"] = {{"copies_missing", left.copies_missing},
@@ -387,22 +352,18 @@ class Look {
                             {"to_check", report.to_check}};
     }
     if (left.copies_away != 0)
-      Problem(problems::kCopiesAway, "copies on workers that do not answer: {}", left.copies_away);
-    if (left.blobs_lost != 0)
-      Problem(problems::kBlobsLost, "blobs with no copy left: {}", left.blobs_lost);
+      Problem("copies on workers that do not answer: {}", left.copies_away);
+    if (left.blobs_lost != 0) Problem("blobs with no copy left: {}", left.blobs_lost);
     if (report.dataset_copies_missing != 0) {
-      Problem(problems::kCopiesMissing, "copies that datasets lack: {}",
-              report.dataset_copies_missing);
+      Problem("copies that datasets lack: {}", report.dataset_copies_missing);
     }
     if (left.blobs_sharing_racks != 0) {
       Problem(
-          problems::kCopiesShareRack,
           "blobs whose copies have yet to be spread over the racks, which takes room in each: {}",
           left.blobs_sharing_racks);
     }
     if (const size_t troubled = report.troubled.size(); troubled != 0) {
-      Problem(problems::kHealingBlocked, "datasets or epochs that cannot be healed just now: {}",
-              troubled);
+      Problem("datasets or epochs that cannot be healed just now: {}", troubled);
     }
   }
 
@@ -415,10 +376,9 @@ class Look {
   std::vector<std::string> early_;
   std::vector<std::string> misnamed_;
   std::map<std::string, std::set<std::string>> hosts_by_rack_;  // The coordinators' addresses.
-  json health_{
-      {"teams", json::array()}, {"problems", json::array()}, {"problem_codes", json::array()}};
-  std::map<std::string, ProblemCode> problems_;  // By their text.
-  std::map<std::string, uint64_t> versions_;     // How many processes run each.
+  json health_{{"teams", json::array()}};
+  std::set<std::string> problems_;
+  std::map<std::string, uint64_t> versions_;  // How many processes run each.
 };
 
 // A removed dataset may outlast its team, and a later team of that name has no job of it.
@@ -480,8 +440,7 @@ Task<json> HealthCheck::For(const Principal& caller) {
     if (!caller.admin && gone.record.state() == pb::DatasetRecord::REMOVED) {
       if (!co_await ItsTeamUses(coordinator_->catalog, gone.record)) continue;
     }
-    AddProblem(
-        health, gone.is_proved ? problems::kSourceGone : problems::kSourceUnreadable,
+    health["problems"].push_back(
         fmt::format("dataset {}/{} rests on a source that {}: {}", gone.team, gone.dataset,
                     gone.is_proved ? "is gone" : "the workers cannot read just now", gone.cause));
   }

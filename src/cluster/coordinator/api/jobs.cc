@@ -24,7 +24,6 @@
 #include "cluster/coordinator/restore/revocations.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/reader/fresh_answers.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -275,7 +274,7 @@ class JobApi {
       request.set_expire_after_seconds(job->expire_after_seconds());
       if (std::optional<StoredJob> same = co_await jobs_->FindSame(request)) co_return *same;
     }
-    throw Error(codes::kReadOnly,
+    throw Error(ErrorKind::kDenied,
                 "this token is read-only, and the team has submitted no such job");
   }
 

@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "cluster/coordinator/heal/loss_watch.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 
@@ -28,7 +27,7 @@ Task<bool> IsMetadataLost(CoordinatorContext& coordinator) {
 
 Task<> RequireMetadata(CoordinatorContext& coordinator) {
   if (!co_await IsMetadataLost(coordinator)) co_return;
-  throw Error(codes::kMetadataLost.As(ErrorKind::kUnavailable),
+  throw Error(ErrorKind::kUnavailable,
               "the cluster has lost its metadata; run `eshuf restore FILE`, or `eshuf restore "
               "--afresh` to go on without its teams, datasets and epochs");
 }
@@ -36,8 +35,7 @@ Task<> RequireMetadata(CoordinatorContext& coordinator) {
 Task<> BeginAfresh(CoordinatorContext& coordinator, Actor by) {
   Catalog& catalog = coordinator.catalog;
   if (co_await catalog.meta.Get(keys::Of(keys::kRestoring))) {
-    throw Error(codes::kRestoreUnfinished,
-                "a restore is unfinished; repeat that, or empty etcd again");
+    throw Error(ErrorKind::kConflict, "a restore is unfinished; repeat that, or empty etcd again");
   }
   if (co_await IsInUse(catalog.meta)) co_return;
   const std::string key = keys::Of(keys::kLastRestore);

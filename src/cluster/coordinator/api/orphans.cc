@@ -7,7 +7,6 @@
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/heal/newer_data.h"
 #include "cluster/coordinator/heal/see.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -23,7 +22,7 @@ Task<Orphans> FindOrphans(CoordinatorContext& coordinator) {
   const BlobSummary blob_summary = co_await BlobSummary::Take(coordinator.fleet);
   Orphans orphans{.census = co_await coordinator.catalog.owners.TakeCensus()};
   if (co_await coordinator.catalog.meta.Get(keys::Of(keys::kRestoring))) {
-    throw Error(codes::kRestoreUnfinished, "a restore is unfinished; run `eshuf restore` again");
+    throw Error(ErrorKind::kConflict, "a restore is unfinished; run `eshuf restore` again");
   }
   for (const auto& [id, owner] : blob_summary.owners()) {
     if (orphans.census.IsOrphan(id)) orphans.workers[id] = owner.workers.size();
@@ -48,7 +47,7 @@ Task<HttpResponse> Remove(CoordinatorContext& coordinator, const ApiCall& call) 
   const Orphans orphans = co_await FindOrphans(coordinator);
   const bool is_restored = (co_await catalog.meta.Get(keys::Of(keys::kLastRestore))).has_value();
   if (!orphans.workers.empty() && !orphans.census.knows_any() && !is_restored) {
-    throw Error(codes::kMetadataLost,
+    throw Error(ErrorKind::kConflict,
                 "the metadata is empty, so this would delete all data; restore a backup first");
   }
   for (auto next = orphans.workers.begin(); next != orphans.workers.end();) {

@@ -15,7 +15,6 @@
 #include "cluster/coordinator/http/fields.h"
 #include "cluster/coordinator/restore/revocations.h"
 #include "cluster/protocol/roots.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -57,7 +56,7 @@ Task<MetaTransaction> ApplySettings(const nlohmann::json& body, pb::TeamRecord& 
 const std::string& OwnTeam(const ApiCall& call) {
   const std::string& team = call.arguments[0];
   if (!call.caller.admin && team != call.caller.team.name()) {
-    throw Error(codes::kNeedsAdmin, "this needs a token of that team, or an administrator's");
+    throw Error(ErrorKind::kDenied, "this needs a token of that team, or an administrator's");
   }
   return team;
 }

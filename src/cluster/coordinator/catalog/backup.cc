@@ -13,7 +13,6 @@
 
 #include "cluster/coordinator/catalog/closed_teams.h"
 #include "cluster/coordinator/catalog/keys.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -103,7 +102,7 @@ Task<std::optional<MetaTransaction::Condition>> Begin(MetaStore& meta, const Res
     const std::optional<MetaEntry> done = co_await meta.Get(keys::Of(keys::kLastRestore));
     if (!mark && done && done->value == step.backup) co_return std::nullopt;
     if (mark && !mark->value.empty()) {
-      throw Error(codes::kRestoreUnfinished,
+      throw Error(ErrorKind::kConflict,
                   "the restore of another backup is unfinished; repeat that, or empty etcd again");
     }
     if (!step.first) {
@@ -165,7 +164,7 @@ BackupEntries BackupOf(MetaListing catalog) {
   BackupEntries entries;
   for (MetaEntry& entry : catalog.entries) {
     if (entry.key == keys::kRestoring) {
-      throw Error(codes::kRestoreUnfinished, "a restore is unfinished; run `eshuf restore` again");
+      throw Error(ErrorKind::kConflict, "a restore is unfinished; run `eshuf restore` again");
     }
     // An upload in the backup may have become a dataset since, so it must not time out.
     // A load may have been given up since, so it must not go on.

@@ -5,14 +5,12 @@
 
 #include "cluster/coordinator/catalog/fenced_store.h"
 #include "cluster/coordinator/catalog/keys.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
 
 Error Closed(ErrorKind kind, const std::string& team) {
-  return {codes::kTeamClosed.As(kind),
-          "team {0} is closed until the administrator runs `eshuf team confirm {0}`", team};
+  return {kind, "team {0} is closed until the administrator runs `eshuf team confirm {0}`", team};
 }
 
 }  // namespace

@@ -13,7 +13,6 @@
 #include "cluster/coordinator/catalog/withheld.h"
 #include "cluster/protocol/load_timing.h"
 #include "runtime/base/bytes.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -176,7 +175,7 @@ Task<bool> Datasets::HasPart(const StoredDataset& upload, const pb::PartRecord& 
   }
   const std::optional<pb::PartRecord> first = co_await Part(OwnerId(upload->id()), part.index());
   if (first && first->fingerprint() != part.fingerprint()) {
-    throw Error(codes::kDatasetDiffers,
+    throw Error(ErrorKind::kConflict,
                 "dataset {} already exists with different records{}; a dataset never changes",
                 upload->name(),
                 upload->parts() == 1 ? "" : fmt::format(" in part {}", part.index()));
@@ -324,14 +323,14 @@ Task<> Datasets::Keep(OwnerId id) {
 
 Task<StoredDataset> Datasets::Get(OwnerId id) {
   const auto dataset = co_await ReadRecord<Record>(*meta_, RecordKey(id));
-  if (!dataset) throw Error(codes::kNoDataset, "no dataset with the id {}", IdText(id));
+  if (!dataset) throw Error(ErrorKind::kNotFound, "no dataset with the id {}", IdText(id));
   co_return *dataset;
 }
 
 Task<> Datasets::AddHeader(Record& dataset) {
   if (!dataset.header_apart()) co_return;
   std::optional<MetaEntry> header = co_await meta_->Get(keys::Of(keys::kHeaders, dataset.id()));
-  if (!header) throw Error(codes::kNoDataset, "dataset {} was removed", dataset.name());
+  if (!header) throw Error(ErrorKind::kNotFound, "dataset {} was removed", dataset.name());
   dataset.mutable_contents()->mutable_format()->set_header(std::move(header->value));
 }
 
@@ -345,7 +344,7 @@ Task<StoredDataset> Datasets::Find(const Principal& caller, std::string name) {
   found_.erase(full_name);
   if (!dataset) co_await RequireNoRestore(*meta_);
   if (!dataset || !caller.Sees(dataset->record)) {
-    throw Error(codes::kNoDataset, "no dataset named {}", name);
+    throw Error(ErrorKind::kNotFound, "no dataset named {}", name);
   }
   if (found_.size() == kRecalledMax) found_.clear();
   if (dataset->record.state() == Record::READY && !dataset->record.header_apart() &&

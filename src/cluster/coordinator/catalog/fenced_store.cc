@@ -5,7 +5,6 @@
 
 #include "cluster/coordinator/catalog/attempts.h"
 #include "cluster/coordinator/catalog/keys.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -17,7 +16,7 @@ bool IsShutByRestore(std::string_view key) {
 }
 
 Error Restoring() {
-  return {codes::kRestoreUnfinished.As(ErrorKind::kUnavailable),
+  return {ErrorKind::kUnavailable,
           "teams are shut out and nothing can change until the restore has ended; if it was "
           "interrupted, run `eshuf restore` again"};
 }

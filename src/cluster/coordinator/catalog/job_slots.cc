@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "cluster/coordinator/catalog/keys.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -40,7 +39,7 @@ Task<MetaEntry> Search(Host& host, MetaStore& meta, const std::string& team) {
   }
   std::erase_if(slots, [&](const MetaEntry& slot) { return active.contains(ActiveKey(slot)); });
   if (slots.empty()) {
-    throw Error(codes::kQuota, "team {} is at its quota of {} queued or running jobs", team,
+    throw Error(ErrorKind::kExhausted, "team {} is at its quota of {} queued or running jobs", team,
                 kJobSlots);
   }
   co_return slots[host.Random() % slots.size()];

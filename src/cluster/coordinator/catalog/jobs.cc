@@ -20,7 +20,6 @@
 #include "records/order/mix_json.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -263,14 +262,14 @@ Task<StoredJob> Jobs::Find(const Principal& caller, std::string id) {
     if (!job) job = co_await Get(JobId(*number));
   }
   if (!job) co_await RequireNoRestore(*meta_);
-  if (!job || !caller.Sees(job->record)) throw Error(codes::kNoJob, "no job {}", id);
+  if (!job || !caller.Sees(job->record)) throw Error(ErrorKind::kNotFound, "no job {}", id);
   co_return std::move(*job);
 }
 
 Task<StoredJob> Jobs::FindCommitted(const Principal& caller, std::string id) {
   StoredJob job = co_await Find(caller, id);
   if (job->state() != Record::COMMITTED) {
-    throw Error(codes::kNotCommitted, "job {} is not committed: its state is {}", id,
+    throw Error(ErrorKind::kConflict, "job {} is not committed: its state is {}", id,
                 StateName(job.record));
   }
   co_return job;
@@ -451,9 +450,9 @@ Task<> Jobs::TrimSeries(std::string prefix, std::function<Task<>(JobId)> announc
 }
 
 StoredJob RequireCommitted(JobId id, std::optional<StoredJob> job) {
-  if (!job) throw Error(codes::kNoJob, "there is no job {}", IdText(id));
+  if (!job) throw Error(ErrorKind::kNotFound, "there is no job {}", IdText(id));
   if (job->record.state() != pb::JobRecord::COMMITTED) {
-    throw Error(codes::kNotCommitted, "job {} is not committed", IdText(id));
+    throw Error(ErrorKind::kConflict, "job {} is not committed", IdText(id));
   }
   return std::move(*job);
 }

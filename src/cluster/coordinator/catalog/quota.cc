@@ -15,7 +15,6 @@
 #include "cluster/coordinator/catalog/loads.h"
 #include "cluster/protocol/ids.h"
 #include "runtime/base/bytes.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 
@@ -153,15 +152,15 @@ std::optional<Error> Refusal(const pb::TeamRecord& team, Usage usage, Usage more
         ". Its unfinished loads have sent {}; one that was killed counts for up to six hours, or "
         "until `eshuf dataset rm`",
         FormatSize(usage.loading_bytes));
-    return Error(codes::kQuota,
+    return Error(ErrorKind::kExhausted,
                  "team {} stores {}, and {} more would pass its quota of {}: remove old epochs or "
                  "datasets{}",
                  team.name(), FormatSize(usage.stored_bytes), FormatSize(more.stored_bytes),
                  FormatSize(team.stored_bytes_max()), usage.loading_bytes > 0 ? loads : "");
   }
   if (team.jobs_max() != 0 && more.jobs != 0 && usage.jobs + more.jobs > team.jobs_max()) {
-    return Error(codes::kQuota, "team {} is at its quota of {} queued or running jobs", team.name(),
-                 team.jobs_max());
+    return Error(ErrorKind::kExhausted, "team {} is at its quota of {} queued or running jobs",
+                 team.name(), team.jobs_max());
   }
   return std::nullopt;
 }

@@ -3,7 +3,6 @@
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/teams.h"
 #include "cluster/coordinator/catalog/tokens.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -35,7 +34,7 @@ Task<> StopWithholding(MetaStore& meta, pb::DatasetRecord& dataset) {
 
 void RequireNotWithheld(const pb::DatasetRecord& dataset) {
   if (!dataset.withheld()) return;
-  throw Error(codes::kDatasetWithheld,
+  throw Error(ErrorKind::kConflict,
               "dataset {0}/{1} is withheld: it was removed, and has come back with older metadata, "
               "as from a backup. Run `eshuf dataset rm {0}/{1}`, or have the administrator run "
               "`eshuf dataset keep {0}/{1}`",

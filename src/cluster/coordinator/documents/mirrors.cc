@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "cluster/store/remote_blobs.h"
-#include "runtime/base/error_codes.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
@@ -21,7 +20,7 @@ constexpr size_t kRequestsMax = 256;
 // The disk is usually also etcd's, which must never lack room.
 void RequireRoom(const DiskSpace& space, uint64_t bytes) {
   if (space.free_bytes >= bytes + std::min(space.total_bytes / 20, 4 * kGiB)) return;
-  throw Error(codes::kNoRoom, "its disk has only {} free", FormatSize(space.free_bytes));
+  throw Error(ErrorKind::kExhausted, "its disk has only {} free", FormatSize(space.free_bytes));
 }
 
 size_t MirrorsForVital(size_t mirrors) { return (mirrors + 1) / 2; }

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "cluster/coordinator/membership/absence_timing.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -40,7 +39,7 @@ void JobRoom::Review(double fraction, bool idle) {
     starved_ += now - before;
   }
   if (starved_ > std::min(kTimeoutMin + (moved_ - began_), kRoomTimeout)) {
-    throw Error(codes::kNoRoom, "the workers' disks are too full for this job ({})", cause_);
+    throw Error(ErrorKind::kExhausted, "the workers' disks are too full for this job ({})", cause_);
   }
 }
 

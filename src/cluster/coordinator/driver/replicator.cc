@@ -8,7 +8,6 @@
 #include "cluster/coordinator/membership/absence_timing.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/timing.h"
-#include "runtime/base/error_codes.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
@@ -108,7 +107,7 @@ bool Replicator::HasPlaceFor(const pb::Blob& blob, uint32_t copies) {
   progress_->waiting_for = LackOfRoomForCommit(copies);
   if (!full_since_) full_since_ = fleet_.host.Now();
   if (fleet_.host.Now() - *full_since_ < kRoomTimeout) return false;
-  throw Error(codes::kNoRoom, "the workers' disks have no room for the copies of this job");
+  throw Error(ErrorKind::kExhausted, "the workers' disks have no room for the copies of this job");
 }
 
 }  // namespace eshuf

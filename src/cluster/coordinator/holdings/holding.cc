@@ -8,7 +8,6 @@
 #include "cluster/coordinator/context/mirror_keeper.h"
 #include "cluster/coordinator/replicas/room_for_copies.h"
 #include "cluster/store/remote_blobs.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -120,7 +119,7 @@ Task<Inventory> ReadRecords(CoordinatorContext& coordinator, Holding holding) {
     inventory.pointers.push_back({set->contents().document(), set.revision, swap});
   } else {
     const std::optional<StoredJob> job = co_await catalog.jobs.Get(holding.job());
-    if (!job) throw Error(codes::kNoJob, "there is no job {}", IdText(holding.owner));
+    if (!job) throw Error(ErrorKind::kNotFound, "there is no job {}", IdText(holding.owner));
     const auto swap = [&catalog, job = *job](pb::Blob document, MetaTransaction with) {
       StoredJob changed = job;
       *changed.record.mutable_document() = std::move(document);

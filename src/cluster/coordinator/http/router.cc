@@ -9,7 +9,6 @@
 
 #include "cluster/coordinator/catalog/tokens.h"
 #include "runtime/base/bytes.h"
-#include "runtime/base/error_codes.h"
 #include "runtime/io/address.h"
 #include "runtime/io/rank.h"
 #include "runtime/net/handshake.h"
@@ -55,8 +54,8 @@ std::string BearerToken(const HttpRequest& request) {
   return boost::trim_copy(std::string(header.substr(kScheme.size())));
 }
 
-HttpResponse Refusal(int status, const Error& why, std::string header, std::string value) {
-  HttpResponse response = ErrorResponse(why);
+HttpResponse Refusal(int status, std::string_view why, std::string header, std::string value) {
+  HttpResponse response = JsonResponse({{"error", why}});
   response.status = status;
   response.headers[std::move(header)] = std::move(value);
   return response;
@@ -75,8 +74,11 @@ bool NeedsRecord(std::string_view method, const std::vector<std::string>& patter
 
 HttpResponse TooFast(const pb::TeamRecord& team) {
   const std::string rate = std::to_string(RequestsPerSecondMax(team));
-  const Error why(codes::kRateLimit, "team {} is past its {} requests a second", team.name(), rate);
-  return Refusal(429, why, "ratelimit-limit", rate);
+  HttpResponse response =
+      Refusal(429, fmt::format("team {} is past its {} requests a second", team.name(), rate),
+              "ratelimit-limit", rate);
+  response.headers["retry-after"] = "1";
+  return response;
 }
 
 }  // namespace
@@ -154,7 +156,7 @@ Task<HttpResponse> Router::Find(const HttpRequest& request, Place& place) {
     allowed.push_back(route.method);
   }
   if (allowed.empty()) throw Error(ErrorKind::kNotFound, "no such path: {}", request.path);
-  co_return Refusal(405, Error(ErrorKind::kInvalid, "this path does not take that method"), "allow",
+  co_return Refusal(405, "this path does not take that method", "allow",
                     boost::join(allowed, ", "));
 }
 
@@ -181,16 +183,15 @@ Task<HttpResponse> Router::Follow(const Route& route, ApiCall& call, Place& plac
   } else {
     std::optional<Principal> caller = co_await gatekeeper_->Identify(BearerToken(call.request));
     if (!caller) {
-      co_return Refusal(401, Error(codes::kBadToken, "{}", kUnknownToken), "www-authenticate",
-                        "Bearer");
+      co_return Refusal(401, kUnknownToken, "www-authenticate", "Bearer");
     }
     call.caller = *caller;
     if (!Admit(*caller, route.access)) co_return TooFast(caller->team);
     if (route.access == Access::kAdmin && !caller->admin) {
-      throw Error(codes::kNeedsAdmin, "this needs an administrator's token");
+      throw Error(ErrorKind::kDenied, "this needs an administrator's token");
     }
     if (route.access == Access::kWrite && caller->read_only) {
-      throw Error(codes::kReadOnly, "this token is read-only");
+      throw Error(ErrorKind::kDenied, "this token is read-only");
     }
   }
   place = open_requests_.TryTake(call.caller.team.name());

@@ -10,7 +10,6 @@
 #include "cluster/protocol/timing.h"
 #include "records/order/mixture.h"
 #include "runtime/base/bytes.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -174,7 +173,7 @@ bool Dispatcher::CanNeverFit(const Record& job, const std::vector<StoredDataset>
 void Dispatcher::CheckRoom(const Record& job, const std::vector<StoredDataset>& inputs,
                            const pb::TeamRecord& team) {
   if (CanNeverFit(job, inputs)) {
-    throw Error(codes::kNeverFits,
+    throw Error(ErrorKind::kInvalid,
                 "the job can never fit: it needs {} of disk besides the {} that its input takes, "
                 "and the workers have {} in all",
                 FormatSize(job.disk_bytes()), FormatSize(DiskBytesOf(inputs)),
@@ -184,8 +183,8 @@ void Dispatcher::CheckRoom(const Record& job, const std::vector<StoredDataset>& 
   const auto of_team = [&job](const Record* other) { return other->team() == job.team(); };
   if (team.jobs_max() == 0 &&
       std::cmp_greater_equal(std::ranges::count_if(AllJobs(), of_team), kJobSlots)) {
-    throw Error(codes::kQuota, "team {} is at its quota of {} queued or running jobs", job.team(),
-                kJobSlots);
+    throw Error(ErrorKind::kExhausted, "team {} is at its quota of {} queued or running jobs",
+                job.team(), kJobSlots);
   }
 }
 

@@ -29,7 +29,6 @@
 #include "records/order/shards.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
-#include "runtime/base/error_codes.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
@@ -70,7 +69,7 @@ pb::Format CommonFormat(const std::vector<StoredDataset>& inputs) {
     try {
       format = JoinFormats(format, input->contents().format());
     } catch (const Error& error) {
-      throw Error(error.code(), "datasets {} and {} cannot be shuffled as one: {}", first->name(),
+      throw Error(error.kind(), "datasets {} and {} cannot be shuffled as one: {}", first->name(),
                   input->name(), error.what());
     }
   }
@@ -174,11 +173,11 @@ void AddMatches(const MixSource& pattern, std::span<const StoredDataset> visible
     draft.inputs.push_back(dataset);
   }
   if (!missing.empty()) {
-    throw Error(codes::kNoDataset, "there is no dataset {:.200}, for which {:.200} stood",
+    throw Error(ErrorKind::kNotFound, "there is no dataset {:.200}, for which {:.200} stood",
                 *missing.begin(), pattern.name);
   }
   if (draft.sources.size() == before) {
-    throw Error(codes::kNoDataset,
+    throw Error(ErrorKind::kNotFound,
                 "no dataset matches {:.200}, other than any that the job has already",
                 pattern.name);
   }

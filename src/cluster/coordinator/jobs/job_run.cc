@@ -29,7 +29,6 @@
 #include "records/format/manifest.h"
 #include "records/order/mixture.h"
 #include "runtime/base/counted.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -51,7 +50,7 @@ Task<> LoadInput(CoordinatorContext& coordinator, const Record::Input& input,
   auto document = co_await Try(FindDocument(coordinator, dataset));
   if (!document.ok()) {
     throw Error(
-        document.error().code(), "the index of dataset {}: {}{}", input.name(),
+        document.error().kind(), "the index of dataset {}: {}{}", input.name(),
         document.error().what(),
         dataset->contents().has_source() && !document.Is(ErrorKind::kInvalid) ? kNeedsIndex : "");
   }
@@ -92,7 +91,7 @@ Task<pb::Blob> SaveEpoch(CoordinatorContext& coordinator, JobId job, const Packe
   if (saved.ok()) co_return saved.value();
   const bool for_room = LacksRoomForCopies(coordinator.fleet.membership, copies,
                                            epoch.bytes().size(), DiskUse::kWork);
-  throw Error(for_room ? codes::kNoRoom : saved.error().code(), "{}", saved.error().what());
+  throw Error(for_room ? ErrorKind::kExhausted : saved.error().kind(), "{}", saved.error().what());
 }
 
 // Back in line with its old turn. With one cell more, nothing that it has made is of use any

@@ -14,7 +14,6 @@
 #include "records/input/recipe_inputs.h"
 #include "records/order/mixture.h"
 #include "records/s3/location.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -23,7 +22,7 @@ namespace {
 Task<Recipe> OutlineOf(CoordinatorContext& coordinator, const pb::JobRecord& job,
                        std::vector<StoredDataset>& datasets) {
   if (IsAborted(job)) {
-    throw Error(codes::kNotCommitted, "job {} has no epoch: its state is {}", IdText(job.id()),
+    throw Error(ErrorKind::kConflict, "job {} has no epoch: its state is {}", IdText(job.id()),
                 StateName(job));
   }
   datasets = co_await DatasetsOf(coordinator, job);

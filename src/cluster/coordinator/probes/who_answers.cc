@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "cluster/protocol/who_answers.pb.h"
-#include "runtime/base/error_codes.h"
 #include "runtime/net/pass.h"
 
 namespace eshuf {
@@ -47,6 +46,8 @@ Task<uint64_t> AskWhoAnswers(Host& host, std::string secret, std::string asked,
   co_return answerer.id();
 }
 
-bool IsOtherRelease(const Error& failure) { return failure.Has(codes::kVersionsDiffer); }
+bool IsOtherRelease(const Error& failure) {
+  return std::string_view(failure.what()).find("versions differ: ") != std::string_view::npos;
+}
 
 }  // namespace eshuf

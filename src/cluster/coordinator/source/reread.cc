@@ -37,7 +37,7 @@ Task<> ReadAndList(CoordinatorContext& coordinator, Holding holding, const Packe
     co_await PublishHolders(coordinator, holding, std::move(pass.changes()));
   }
   if (read.ok()) co_return;
-  throw Error(read.error().code(), "dataset {} must be read from its source again: {}",
+  throw Error(read.error().kind(), "dataset {} must be read from its source again: {}",
               dataset->name(), read.error().what());
 }
 

@@ -11,7 +11,6 @@
 #include "records/input/megatron_files.h"
 #include "records/s3/location.h"
 #include "records/s3/settings.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 
@@ -24,9 +23,7 @@ std::string_view CauseOf(const Error& error) {
 namespace {
 
 Error CannotRead(const Error& error) {
-  const std::string_view code = error.Has(codes::kOutsideRoots) ? codes::kOutsideRoots.name : "";
-  return {ErrorCode{ErrorKind::kNotFound, code}, "the workers cannot read the input: {}",
-          CauseOf(error)};
+  return {ErrorKind::kNotFound, "the workers cannot read the input: {}", CauseOf(error)};
 }
 
 }  // namespace

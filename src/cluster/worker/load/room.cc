@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "cluster/store/segment.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -39,7 +38,7 @@ uint64_t RequireRoomToLoad(const WorkerContext& worker, uint64_t bytes) {
     reserve = std::max(reserve, LargestSegmentBytes(worker.blobs));
   }
   if (space.free_bytes >= bytes + reserve) return space.free_bytes - reserve;
-  throw Error(codes::kNoRoom,
+  throw Error(ErrorKind::kExhausted,
               "No space left on a worker's disk: {} is free, and {} is kept for jobs and rebuilds",
               FormatSize(space.free_bytes), FormatSize(reserve));
 }

@@ -6,7 +6,6 @@
 
 #include "records/files/in_parallel.h"
 #include "records/input/rules/checks.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -85,10 +84,8 @@ std::optional<Error> RefusalBy(const Rule& rule, Sets sets, Evidence evidence) t
   }
   return std::nullopt;
 } catch (const BrokenRule& finding) {
-  ErrorCode code = codes::kRefusedInput;
-  code.rule = rule.name;
-  return Error(code, "{}. {}, add --allow {}{}", finding.what(), rule.when_to_allow, rule.name,
-               rule.scope == Scope::kAll ? "" : " or --several-sets");
+  return Error(ErrorKind::kInvalid, "{}. {}, add --allow {}{}", finding.what(), rule.when_to_allow,
+               rule.name, rule.scope == Scope::kAll ? "" : " or --several-sets");
 } catch (const Error& error) {
   return error;  // A check that cannot read what it needs must not stop a repair either.
 }

@@ -120,7 +120,7 @@ class Exports {
     nlohmann::json status{
         {"state", "running"}, {"bytes", bytes}, {"bytes_done", run.state.bytes_done}};
     if (run.outcome) status["state"] = run.outcome->ok() ? "done" : "failed";
-    if (run.outcome && !run.outcome->ok()) status.update(JsonOf(run.outcome->error()));
+    if (run.outcome && !run.outcome->ok()) status["error"] = run.outcome->error().what();
     if (!run.outcome && !run.state.waiting_for.empty())
       status["waiting_for"] = run.state.waiting_for;
     return status;

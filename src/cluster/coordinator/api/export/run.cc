@@ -325,11 +325,11 @@ Task<bool> ExportRun::IsFaultOfShard(Work work, uint64_t shard, Error fault) {
 
 // Workers may have been refused for different causes, of which only one need be the real one.
 void ExportRun::RequireWillingWorker() {
-  std::map<std::string, ErrorCode> causes;
+  std::map<std::string, ErrorKind> causes;
   for (const Member* const worker : fleet_.membership.Usable()) {
     const std::optional<Error>& refusal = loads_[worker->id()].refusal;
     if (!refusal) return;
-    if (causes.size() < kCausesToldMax) causes.emplace(refusal->what(), refusal->code());
+    if (causes.size() < kCausesToldMax) causes.emplace(refusal->what(), refusal->kind());
   }
   if (causes.empty()) return;
   throw Error(causes.begin()->second, "{}", fmt::join(std::views::keys(causes), "; "));

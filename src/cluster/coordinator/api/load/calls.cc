@@ -6,7 +6,6 @@
 
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_blocks.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 
@@ -72,7 +71,7 @@ Task<pb::SealReply> ArrivedPart(CoordinatorContext& coordinator, const StoredDat
                                 uint32_t index) {
   Datasets& datasets = coordinator.catalog.datasets;
   const std::optional<pb::PartRecord> part = co_await datasets.Part(OwnerId(upload->id()), index);
-  if (!part) throw Error(codes::kNoDataset, "dataset {} was removed", upload->name());
+  if (!part) throw Error(ErrorKind::kNotFound, "dataset {} was removed", upload->name());
   pb::SealReply reply;
   CHECK(reply.mutable_summary()->ParseFromString(part->fingerprint()));
   reply.set_parts_missing(upload->parts() - co_await datasets.CountParts(OwnerId(upload->id())));

@@ -24,7 +24,6 @@
 #include "cluster/protocol/load_blocks.h"
 #include "records/input/input.h"
 #include "runtime/base/bytes.h"
-#include "runtime/base/error_codes.h"
 
 namespace eshuf {
 namespace {
@@ -199,7 +198,7 @@ Task<> RequireStillWhole(CoordinatorContext& coordinator, const StoredDataset& d
   pb::DatasetContents contents = dataset->contents();
   if (!dataset->has_contents()) {
     const auto arrived = co_await coordinator.catalog.datasets.Part(OwnerId(dataset->id()), part);
-    if (!arrived) throw Error(codes::kNoDataset, "dataset {} was removed", dataset->name());
+    if (!arrived) throw Error(ErrorKind::kNotFound, "dataset {} was removed", dataset->name());
     contents = arrived->contents();
   }
   if (contents.cached() || contents.in_place()) co_return;
