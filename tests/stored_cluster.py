@@ -1,6 +1,7 @@
 """What the clusters in tests/stored/ hold. Run as a program, it has build/eshuf write new ones."""
 
 import contextlib
+import fcntl
 import hashlib
 import io
 import json
@@ -75,8 +76,13 @@ KEPT_RUNS = {
 
 @contextlib.contextmanager
 def guarded():
-    """Has the fixed ports and SOURCES to itself."""
-    with hold_port(GUARD_PORT):
+    """Has the fixed ports and SOURCES to itself.
+
+    A port does not guard SOURCES, since each test process may have a network of its own.
+    """
+    with SOURCES.with_suffix(".lock").open("a") as lock, contextlib.ExitStack() as ports:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        ports.enter_context(hold_port(GUARD_PORT))
         shutil.rmtree(SOURCES, ignore_errors=True)
         try:
             yield
