@@ -3,6 +3,7 @@
 import base64
 import json
 import os
+import random
 import zlib
 
 import reference
@@ -19,7 +20,7 @@ def working(cluster):
 
 
 def test_a_few_workers_give_the_right_order_also_when_one_is_killed(start_cluster, tmp_path):
-    text = base64.b64encode(os.urandom(WORKERS * 3_000_000))
+    text = base64.b64encode(random.randbytes(WORKERS * 3_000_000))
     records = [text[at : at + 999] + b"\n" for at in range(0, len(text), 999)]
     allowed = os.sched_getaffinity(0)
     os.sched_setaffinity(0, sorted(allowed)[-CORES:])

@@ -1,6 +1,7 @@
 """Datasets stay usable, within the workers' memory, however small those are or become."""
 
 import os
+import random
 import shutil
 import tarfile
 
@@ -55,7 +56,7 @@ def test_many_small_files_with_long_names_can_be_left_in_place(start_cluster, tm
 def test_the_smallest_workers_load_shuffle_and_export_within_their_memory(start_cluster, tmp_path):
     records = []
     for blank_lines in (1, 666_000, 129_000) * 4:
-        records += [b"\n"] * blank_lines + [os.urandom(2_000_000).hex().encode()[1:] + b"\n"]
+        records += [b"\n"] * blank_lines + [random.randbytes(2_000_000).hex().encode()[1:] + b"\n"]
     path = write_records(tmp_path / "data.txt", records)
     cluster = start_cluster(workers=2, memory="32MB")
     for dataset, flags in (("stored", []), ("in-place", ["--in-place"])):
@@ -92,7 +93,7 @@ def test_segments_of_large_workers_are_rebuilt_by_small_ones(start_cluster, tmp_
 
 
 def test_the_largest_records_stay_usable_in_place_when_memory_is_lowered(start_cluster, tmp_path):
-    records = [os.urandom(4_000_000) for _ in range(6)]
+    records = [random.randbytes(4_000_000) for _ in range(6)]
     cluster = start_cluster(workers=1, memory="1GB")
     path = write_records(tmp_path / "rows.bin", records)
     cluster.run("dataset", "add", "data", path, "--format=fixed:4000000", "--in-place")

@@ -4,7 +4,7 @@ import collections
 import contextlib
 import itertools
 import json
-import os
+import random
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -92,7 +92,7 @@ def test_loads_at_once_leave_room_for_a_segment_on_small_disks(cluster, tmp_path
     cluster.add_workers(3, megabytes=20)
     cluster.load("data", 6)
     cluster.run("wait", cluster.shuffle("data", "--seed", 1), "--all-copies")
-    path = write_records(tmp_path / "more.bin", [os.urandom(8_000_000)])
+    path = write_records(tmp_path / "more.bin", [random.randbytes(8_000_000)])
 
     with contextlib.ExitStack() as stack:
         for number in range(8):
@@ -196,7 +196,7 @@ def test_an_epoch_commits_only_once_it_survives_two_losses(cluster):
 
     cluster.add_workers(3, megabytes=60)
     # The small disk will have room for documents, but not for one of these records.
-    records = [os.urandom(1_500_000) for _ in range(6)]
+    records = [random.randbytes(1_500_000) for _ in range(6)]
     cluster.run("dataset", "add", "data", "-", "--format=fixed:1500000", input=b"".join(records))
     replaced = cluster.workers[0]
     replaced.kill()

@@ -2,7 +2,7 @@
 
 import base64
 import json
-import os
+import random
 
 import pytest
 from restoring import lose_metadata_while_off
@@ -22,7 +22,7 @@ def restore(cluster, backup):
 def restore_a_backup_from_before(part, cluster, folder):
     """Returns the holders of a block that is newer."""
     cluster.run("dataset", "add", "earlier", "-", input=b"a\n")
-    for index, data in enumerate([b"b\n", base64.encodebytes(os.urandom(15_000_000))]):
+    for index, data in enumerate([b"b\n", base64.encodebytes(random.randbytes(15_000_000))]):
         if index == part:
             cluster.run("backup", folder / "older")
         cluster.run("dataset", "add", "d", "-", f"--part={index}/2", input=data)

@@ -1,7 +1,7 @@
 """Disks that fail their test, while their workers can still list what is on them."""
 
 import collections
-import os
+import random
 import re
 import subprocess
 
@@ -31,7 +31,7 @@ def test_a_load_counts_no_copy_on_a_failing_disk(cluster):
     cluster.flags.append("--workers=4")
     cluster.up()
     with cluster.start(*ADD, stdin=subprocess.PIPE) as load:
-        load.stdin.write(os.urandom(30_000_000))
+        load.stdin.write(random.randbytes(30_000_000))
         load.stdin.flush()
         fail_a_holder(cluster)
         said = load.communicate()

@@ -2,7 +2,7 @@
 
 import base64
 import contextlib
-import os
+import random
 import shutil
 import subprocess
 
@@ -11,7 +11,7 @@ import pytest
 import reference
 from harness import logged, wait_until
 
-DATA = base64.encodebytes(os.urandom(30_000_000))
+DATA = base64.encodebytes(random.randbytes(30_000_000))
 BLOCKS = 30  # Whole ones, in that.
 
 
@@ -76,7 +76,7 @@ def test_a_repeated_load_is_not_confirmed_while_its_holders_stay_away(start_clus
 
 
 def test_a_load_from_a_pipe_gets_its_lost_copies_back_while_it_runs(start_cluster):
-    records = [os.urandom(500).hex().encode() + b"\n" for _ in range(60_000)]
+    records = [random.randbytes(500).hex().encode() + b"\n" for _ in range(60_000)]
     cluster = start_cluster(workers=6, coordinators=1, memory="64MB")
     with cluster.start("dataset", "add", "piped", "-", stdin=subprocess.PIPE) as load:
         load.stdin.write(b"".join(records))

@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import random
 import signal
 
 import pytest
@@ -37,7 +38,9 @@ def test_the_last_of_three_full_racks_has_room_to_rebuild_every_epoch(make_nodes
     for index, rack in enumerate(racks, 1):
         launch_on_a_small_disk(nodes, index, rack)
     nodes.await_workers(6)
-    nodes.run("dataset", "add", "data", "-", "--format=fixed:1000", input=os.urandom(30_000_000))
+    nodes.run(
+        "dataset", "add", "data", "-", "--format=fixed:1000", input=random.randbytes(30_000_000)
+    )
     assert list(itertools.takewhile(commits, itertools.count()))
     for index in range(1, racks.index("c") + 1):
         nodes.running[index].send_signal(signal.SIGINT)

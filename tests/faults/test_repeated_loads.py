@@ -1,7 +1,7 @@
 """A repeated load waits only for its own part's copies, and not for a maintenance to end."""
 
 import base64
-import os
+import random
 
 import pytest
 
@@ -26,7 +26,7 @@ def test_each_part_of_a_damaged_dataset_can_be_repeated(start_cluster):
             cluster.run("dataset", "add", "d", "-", f"--part={index}/3", input=part)
 
     cluster = start_cluster(workers=3)
-    parts = [base64.encodebytes(os.urandom(100_000)) for _ in range(3)]
+    parts = [base64.encodebytes(random.randbytes(100_000)) for _ in range(3)]
     add_all()
     for worker in cluster.workers:
         worker.kill()

@@ -1,7 +1,7 @@
 """Evening out passes over a worker for as long as it is slow."""
 
 import base64
-import os
+import random
 import time
 
 from open_bugs import within
@@ -22,7 +22,9 @@ def test_the_healer_moves_no_data_onto_a_worker_that_is_ten_times_slower(start_c
     cluster = start_cluster(workers=4, memory="64MB")
     slow = cluster.workers[3]
     cluster.run("drain", slow.name, "--wait")
-    cluster.run("dataset", "add", "data", "-", input=base64.encodebytes(os.urandom(30_000_000)))
+    cluster.run(
+        "dataset", "add", "data", "-", input=base64.encodebytes(random.randbytes(30_000_000))
+    )
     assert not crawls_and_has_blocks()
     cluster.run("undrain", slow.name)
     assert not within(10, crawls_and_has_blocks)

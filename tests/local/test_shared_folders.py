@@ -2,7 +2,7 @@
 
 import errno
 import gzip
-import os
+import random
 import signal
 import subprocess
 
@@ -79,7 +79,7 @@ def test_a_signal_ends_a_run_that_has_spilled_to_a_mount(eshuf, mounts, tmp_path
 
 
 def test_a_folder_that_cannot_rename_is_refused_before_the_input_is_read(eshuf, tmp_path):
-    path = write_records(tmp_path / "a.txt.gz", [gzip.compress(os.urandom(4 << 20))[:-100]])
+    path = write_records(tmp_path / "a.txt.gz", [gzip.compress(random.randbytes(4 << 20))[:-100]])
     command = ["shuffle", path, "--format=lines", "-o", tmp_path / "new/out"]
     assert "renaming" in eshuf.fail(*command, preexec_fn=call_answers("rename", errno.ENOSYS))
     assert list(tmp_path.iterdir()) == [path]

@@ -1,6 +1,7 @@
 """Nodes that are drained by the rack or at SIGTERM, are in maintenance, or are forgotten."""
 
 import os
+import random
 import shutil
 import signal
 import subprocess
@@ -121,7 +122,7 @@ def test_nodes_hand_over_the_blocks_of_a_load_from_a_pipe(start_racks):
         return set(racks.folder.glob("n*/worker-0/blobs/*/block-0*"))
 
     racks = start_racks(3, "--drain-on-term=3000")
-    records = [os.urandom(500).hex().encode() + b"\n" for _ in range(60_000)]
+    records = [random.randbytes(500).hex().encode() + b"\n" for _ in range(60_000)]
     earlier = blocks()
     with racks.start("dataset", "add", "piped", "-", stdin=subprocess.PIPE) as load:
         load.stdin.write(b"".join(records))

@@ -1,7 +1,7 @@
 """Notices to most machines must save the data, also if they come a few seconds apart."""
 
 import base64
-import os
+import random
 import signal
 import time
 
@@ -22,7 +22,9 @@ def test_eight_of_nine_machines_get_notice(make_nodes):
             flags = f"--workers={int(index > 0)}", f"--machine=m{index}", "--drain-on-term=25"
             nodes.launch(index, "--listen", nodes.host(index), *flags)
         nodes.await_workers(9)
-        nodes.run("dataset", "add", "d", "-", input=base64.encodebytes(os.urandom(15_000_000)))
+        nodes.run(
+            "dataset", "add", "d", "-", input=base64.encodebytes(random.randbytes(15_000_000))
+        )
         rest = range(1, 10)
         everything = set().union(*map(blocks, rest))
         give_notice(range(1, 6))

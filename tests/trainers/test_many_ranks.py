@@ -5,6 +5,7 @@ import http.server
 import json
 import multiprocessing
 import os
+import random
 import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -213,7 +214,7 @@ def test_an_older_cluster_is_not_taken_for_a_removed_job(server):
 
 @pytest.mark.parametrize("sent", [0, 1, 300_000, 1_000_000])
 def test_a_body_comes_whole_or_its_silence_is_noticed(sent):
-    body = os.urandom(1_000_000)
+    body = random.randbytes(1_000_000)
     with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as pool:
         url, is_whole = f"http://127.0.0.1:{listener.getsockname()[1]}/", sent == len(body)
         answer = pool.submit(api.request, url, PATIENCE_S if is_whole else 0.5, {})
