@@ -86,6 +86,15 @@ def test_a_later_load_that_fits_outlasts_an_earlier_one(start_cluster):
     assert load.returncode == 0, refusal
 
 
+def test_a_load_sends_nothing_that_its_quota_has_no_room_for(start_cluster, tmp_path):
+    cluster, team = start(start_cluster, "20MB")
+    (tmp_path / "a").write_bytes(b"x" * 1000 + random.randbytes(60_000_000))
+    add = "dataset", "add", "large", tmp_path / "a", "--format=fixed:1000", "--part=0/2"
+    assert "would pass its quota" in team.fail(*add)
+    assert stored_bytes(team) == 0
+    assert sum(path.stat().st_size for path in cluster.workers[0].dir.rglob("block-*")) < 21e6
+
+
 def outcome(team, job):
     def state():
         status = team.json("status", job)
@@ -139,7 +148,7 @@ def test_a_load_that_fits_outlasts_a_killed_one_of_its_part(start_cluster, coord
         send(load, noise(30))
         wait_until(lambda: stored_bytes(team) > 0, "the load counts")
         with begin(-1) as killed:
-            send(killed, noise(140))  # A block that a stall has it send twice counts twice.
+            send(killed, noise(150))
             wait_until(lambda: stored_bytes(team) > 105e6, "the other counts")
             killed.kill()
         time.sleep(6)  # Nothing shows a renewal that changes nothing.

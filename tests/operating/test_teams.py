@@ -224,12 +224,9 @@ def test_each_part_counts_once_against_the_quota(cluster, add_team, text, part_o
     assert stored_bytes(team) == 33_000
 
 
-@pytest.mark.alone
 @pytest.mark.parametrize("fitting", [150, 200])
-def test_the_quota_of_bytes_holds_for_parts_that_arrive_together(start_cluster, part_of, fitting):
-    cluster = start_cluster()  # A check lists all datasets, also those of other tests.
-    token = cluster.json("team", "add", "a", "--max-stored", 11_000 * fitting)["token"]
-    team = Team(cluster, "a", token)
+def test_the_quota_of_bytes_holds_for_parts_that_arrive_together(add_team, part_of, fitting):
+    team = add_team("a", "--max-stored", 11_000 * fitting)
 
     def add(part):
         return team.attempt("dataset", "add", "text", *part_of(part, 200))

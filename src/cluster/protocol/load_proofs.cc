@@ -43,6 +43,11 @@ std::string LoadProofs::InPlace(const pb::Block& block) const {
   return Sign("in-place", block.SerializeAsString());
 }
 
+uint64_t LoadProofs::HashOf(const pb::Blob& blob) const {
+  const std::string fact = fmt::format("{}:{}:{}", blob.size(), blob.crc(), blob.name());
+  return LoadAs<uint64_t>(Sign("hash", fact).data());
+}
+
 std::string LoadProofs::Sign(std::string_view kind, std::string_view fact) const {
   fmt::memory_buffer text;
   fmt::format_to(fmt::appender(text), FMT_COMPILE("{}:{}"), kind, fact);

@@ -30,6 +30,9 @@ class LoadProofs {
   // A worker's word that it read this block in place, under the team's roots.
   [[nodiscard]] std::string InPlace(const pb::Block& block) const;
 
+  // Tells blocks apart, and no client can foresee it.
+  [[nodiscard]] uint64_t HashOf(const pb::Blob& blob) const;
+
  private:
   [[nodiscard]] std::string Sign(std::string_view kind, std::string_view fact) const;
 

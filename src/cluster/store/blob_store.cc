@@ -448,13 +448,6 @@ uint64_t BlobStore::NameSum(OwnerId owner) {
   return Succeeds(add_up) ? sum : kUnreadableSum;
 }
 
-void BlobStore::ForEachFileSize(OwnerId owner,
-                                const std::function<void(std::string_view, uint64_t)>& use) {
-  for (const Disk::NameSource next = WalkNames(owner); const auto name = next();) {
-    Succeeds([&] { use(*name, disk_->Open(PathOf(owner, *name))->Size()); });
-  }
-}
-
 void BlobStore::RemoveOwner(OwnerId owner) {
   disk_->Remove(FolderOf(owner));
   ForgetFailures(FolderOf(owner));

@@ -173,9 +173,6 @@ class BlobStore {
   uint64_t NameSum(OwnerId owner);
   static constexpr uint64_t kUnreadableSum = 1;  // Of a folder that cannot be read.
 
-  // Of the owner's blobs that can be opened, with their checksums.
-  void ForEachFileSize(OwnerId owner, const std::function<void(std::string_view, uint64_t)>& use);
-
   // Makes sure that the owner's blobs, even one still being committed, survive a power loss.
   void SyncNames(OwnerId owner);
 

@@ -262,7 +262,9 @@ class FileLoader : public UnitLoader {
       // At once, since a compressed file is one unit, however large.
       for (size_t index = unit.list.blocks_size(); const auto& found : step.found().blocks()) {
         if (request.keep() != pb::LoadUnit::STORED) break;
-        session_->CountSent(number, index++, DecodedDigestOf(found.block()).bytes());
+        const uint64_t record_bytes = DecodedDigestOf(found.block()).bytes();
+        session_->CountSent(number, index, record_bytes);
+        co_await session_->Reserve(number, index++, record_bytes);
       }
       AppendBlocks(unit.list, std::move(*step.mutable_found()));
       if (step.counts().file_bytes_read() > unit.counts.file_bytes_read()) setbacks.NoteProgress();

@@ -184,6 +184,7 @@ class Pass {
     NameBlock(stored, OwnerId(part_->session.request().upload()), part_->Label(out.unit),
               out.index);
     *out.loaded->mutable_block() = std::move(stored);
+    co_await part_->session.Reserve(out.unit, out.index, out.plain.digest().bytes());
     const Instant began = host_->Now();
     co_await part_->sender.Store(*out.loaded, blob);
     part_->session.CountSent(out.unit, out.index, out.plain.digest().bytes());

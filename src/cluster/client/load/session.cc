@@ -33,6 +33,7 @@ UploadSession::UploadSession(ApiClient& api, pb::UploadRequest request)
 }
 
 Task<> UploadSession::Renew() {
+  const uint64_t bytes_reserved = request_.bytes_sent();
   pb::UploadGrant grant;
   co_await Insist("/v1/uploads", request_, grant,
                   request_.upload() == 0 ? kCallTimeout : kRenewalTimeout);
@@ -54,6 +55,19 @@ Task<> UploadSession::Renew() {
   request_.set_workers_known(grant.workers_mark());
   placer_.Offer(grant);
   grant_ = std::move(grant);
+  bytes_allowed_ = bytes_reserved + grant_.spare_bytes();
+  granted_.NotifyAll();
+}
+
+Task<> UploadSession::Reserve(size_t unit, size_t block, uint64_t record_bytes) {
+  if (!grant_.must_reserve()) co_return;
+  CountSent(unit, block, record_bytes);
+  for (const uint64_t needed = request_.bytes_sent();
+       LacksRoomFor(std::min(needed, request_.bytes_sent()));) {
+    room_wanted_.NotifyAll();
+    Complain();
+    co_await granted_.Wait();
+  }
 }
 
 void UploadSession::ThrowIfLapsed(ErrorKind kind) {
@@ -78,17 +92,18 @@ Task<> UploadSession::FindOwnMachine(const std::function<bool(const std::string&
 
 Task<> UploadSession::KeepRenewing() {
   while (true) {
-    co_await host().Sleep(kRenewalGapMin);
+    if (!granted_.has_waiters()) co_await WaitAtMost(host(), room_wanted_, kRenewalGapMin);
     const Duration in_good_time =
         std::min<Duration>(std::chrono::seconds(grant_.valid_seconds()) / kRenewalsInAGrant,
                            RenewalPeriod(request_.parts()));
     if (!complained_) co_await WaitAtMost(host(), complaint_, in_good_time);
     complained_ = false;
     Result<> renewed = co_await Try(Renew());
-    if (renewed.Is(ErrorKind::kUnavailable)) {
+    if (renewed.Is(ErrorKind::kUnavailable) && !granted_.has_waiters()) {
       complained_ = true;
-    } else if (renewed.Is(ErrorKind::kNotFound) && sealing_) {
-      continue;  // A seal that is refused removes the upload, and its answer says why.
+    } else if (sealing_ &&
+               (renewed.Is(ErrorKind::kNotFound) || renewed.Is(ErrorKind::kExhausted))) {
+      continue;  // Only the seal's answer says whether the part is recorded, or why not.
     } else {
       renewed.ThrowIfFailed();
     }

@@ -50,6 +50,9 @@ class UploadSession {
     request_.set_bytes_sent(request_.bytes_sent() - before + record_bytes);
   }
 
+  // Under a quota, counts a block before it is sent, and waits until KeepRenewing has room for it.
+  Task<> Reserve(size_t unit, size_t block, uint64_t record_bytes);
+
   // The first dictionary that any part of the upload has proposed.
   Task<std::string> ProposeDictionary(const std::string& dictionary);
 
@@ -86,6 +89,10 @@ class UploadSession {
   Placer& placer() { return placer_; }
 
  private:
+  [[nodiscard]] bool LacksRoomFor(uint64_t bytes) const {
+    return grant_.must_reserve() && bytes > bytes_allowed_;
+  }
+
   Task<> Post(std::string path, const Message& request, Message& reply, Duration timeout);
 
   // As Post, for as long as a load may be without a coordinator.
@@ -94,6 +101,9 @@ class UploadSession {
   ApiClient* api_;
   pb::UploadRequest request_;
   std::vector<std::vector<uint64_t>> sent_;  // Bytes of records, by unit and block.
+  uint64_t bytes_allowed_ = 0;               // Under a quota, until the next renewal.
+  Signal room_wanted_;
+  Signal granted_;
   pb::UploadGrant grant_;
   WorkerMemory memory_{};
   bool sending_ = true;

@@ -298,8 +298,8 @@ class JobApi {
       turn = co_await Within(coordinator_->host, kQuotaTurnTimeout,
                              "the team's earlier submissions", turns.Acquire());
     }
-    MetaTransaction quota = co_await CheckQuotaForJob(coordinator_->catalog.meta, limits, more,
-                                                      coordinator_->host.UnixSeconds());
+    MetaTransaction quota =
+        co_await CheckQuota(coordinator_->catalog, limits, more, coordinator_->host.UnixSeconds());
     co_await PutLists(coordinator_->catalog.meta, std::move(request.long_lists), job, quota);
     std::ranges::copy(caller.fence.conditions, std::back_inserter(quota.conditions));
     co_return co_await dispatcher_->Submit(std::move(request), caller.team, std::move(quota));

@@ -143,7 +143,7 @@ Task<HttpResponse> List(CoordinatorContext& coordinator, const ApiCall& call) {
   if (call.caller.admin) {
     usages = co_await MeasureUsageOfAll(coordinator.catalog);
   } else {
-    usages[own] = co_await MeasureUsage(meta, own);
+    usages[own] = co_await MeasureUsage(coordinator.catalog, own);
   }
   const std::set<std::string> closed = co_await ListClosedTeams(meta);
   nlohmann::json teams = nlohmann::json::array();

@@ -1,6 +1,7 @@
 // The cluster's records, kept in the metadata store.
 #pragma once
 
+#include "cluster/coordinator/catalog/accounts.h"
 #include "cluster/coordinator/catalog/attempts.h"
 #include "cluster/coordinator/catalog/datasets.h"
 #include "cluster/coordinator/catalog/events.h"
@@ -10,6 +11,7 @@
 #include "cluster/coordinator/catalog/loads.h"
 #include "cluster/coordinator/catalog/owners.h"
 #include "cluster/coordinator/catalog/record_table.h"
+#include "cluster/coordinator/catalog/reservations.h"
 #include "cluster/coordinator/catalog/teams.h"
 #include "cluster/coordinator/meta/meta_store.h"
 #include "runtime/io/host.h"
@@ -24,8 +26,10 @@ struct Catalog {
         attempts(store),
         events(host, meta),
         owners(host, meta),
-        datasets(host, meta, owners),
         loads(host, meta),
+        accounts(host, meta),
+        reservations(host, meta, accounts, loads),
+        datasets(host, meta, owners, loads, reservations),
         jobs(meta, owners, events),
         teams(meta),
         all_datasets(meta, keys::kDatasets),
@@ -40,8 +44,10 @@ struct Catalog {
   RequestAttempts attempts;
   Events events;
   Owners owners;
-  Datasets datasets;
   Loads loads;
+  Accounts accounts;
+  Reservations reservations;
+  Datasets datasets;
   Jobs jobs;
   Teams teams;
   RecordTable<pb::DatasetRecord> all_datasets;

@@ -63,14 +63,20 @@ class FragileStore final : public MetaStore {
 };
 
 // A part of 10 bytes. A quota of 0 is none.
-Task<> SendPart(Catalog& catalog, OwnerId upload, uint32_t index, uint64_t quota_bytes) {
+Task<> SealPart(Catalog& catalog, Load load, uint64_t quota_bytes) {
   pb::PartRecord part;
-  part.set_index(index);
+  part.set_index(load.part);
   part.mutable_contents()->set_bytes(10);
   pb::TeamRecord team;
   team.set_name("team");
   team.set_stored_bytes_max(quota_bytes);
-  return catalog.datasets.RecordPart(upload, part, team);
+  return catalog.datasets.RecordPart(load.upload, part, team, load);
+}
+
+Task<> SendPart(Catalog& catalog, OwnerId upload, uint32_t index, uint64_t quota_bytes) {
+  const Load load{.upload = upload, .part = index};
+  co_await catalog.loads.Begin(load);
+  co_await SealPart(catalog, load, quota_bytes);
 }
 
 Task<> CountRefusal(Task<> sending, size_t& refused) {
@@ -130,7 +136,7 @@ class CatalogTest : public testing::Test {
     return Run(catalog_.jobs.Update(job));
   }
 
-  uint64_t UsedBytes() { return Run(MeasureUsage(store_, "team")).stored_bytes; }
+  uint64_t UsedBytes() { return Run(MeasureUsage(catalog_, "team")).stored_bytes; }
 
   bool IsFinished(OwnerId id) { return Run(catalog_.owners.TakeCensus()).IsFinished(id); }
 
@@ -203,21 +209,26 @@ TEST_F(CatalogTest, AnUploadInOnePartIsRemovedIfItPassesTheQuota) {
 TEST_F(CatalogTest, WithoutAQuotaAPartTakesTwoReadsAndAWrite) {
   const OwnerId id(Run(catalog_.datasets.OpenUpload("team", "a", 2))->id());
   const std::pair expected(store_.reads() + 2, store_.commits() + 1);
-  Run(SendPart(catalog_, id, 0, 0));
+  Run(catalog_.datasets.RecordPart(id, {}, {}));
   EXPECT_EQ(std::pair(store_.reads(), store_.commits()), expected);
 }
 
 TEST_F(CatalogTest, PartsThatArriveTogetherAtTwoCoordinatorsFillTheQuotaInFewWrites) {
   const OwnerId id(Run(catalog_.datasets.OpenUpload("team", "a", 600))->id());
   Catalog other(*host_, store_);
+  const auto load = [&](size_t i) {  // Each part is sent twice.
+    return Load{.upload = id, .part = static_cast<uint32_t>(i / 2), .incarnation = i};
+  };
+  Run(ForEach(*host_, 1200, 1200, [&](size_t i) { return catalog_.loads.Begin(load(i)); }));
+  const size_t commits = store_.commits();
   size_t refused = 0;
-  Run(ForEach(*host_, 1200, 1200, [&](size_t i) {  // Each is sent twice.
-    return CountRefusal(SendPart(i % 3 == 0 ? other : catalog_, id, i / 2, 5000), refused);
+  Run(ForEach(*host_, 1200, 1200, [&](size_t i) {
+    return CountRefusal(SealPart(i % 3 == 0 ? other : catalog_, load(i), 5000), refused);
   }));
   EXPECT_EQ(refused, 200);
   EXPECT_EQ(Run(catalog_.datasets.CountParts(id)), 500);
   EXPECT_EQ(UsedBytes(), 5000);
-  EXPECT_LT(store_.commits(), 100);
+  EXPECT_LT(store_.commits() - commits, 100);
 }
 
 TEST_F(CatalogTest, AFailedRunCannotAbandonTheUploadThatALaterOneHasResumed) {

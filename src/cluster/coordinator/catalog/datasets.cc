@@ -2,13 +2,12 @@
 
 #include <algorithm>
 #include <iterator>
-#include <set>
 #include <tuple>
 
+#include "cluster/coordinator/catalog/accounts.h"
 #include "cluster/coordinator/catalog/fenced_store.h"
 #include "cluster/coordinator/catalog/grants.h"
 #include "cluster/coordinator/catalog/keys.h"
-#include "cluster/coordinator/catalog/quota.h"
 #include "cluster/coordinator/catalog/record_table.h"
 #include "cluster/coordinator/catalog/withheld.h"
 #include "cluster/protocol/load_timing.h"
@@ -20,8 +19,6 @@ namespace {
 using Record = pb::DatasetRecord;
 
 constexpr size_t kRecalledMax = 256;
-constexpr size_t kBatchPartsMax = kBatchEntries / 2;  // Each comes with its load.
-constexpr size_t kBatchBytesMax = 256 * kKiB;         // A part's record holds its CSV header.
 
 // All teams' records are often listed together, so none may be long.
 constexpr size_t kHeaderInRecordBytesMax = 8 * kKiB;
@@ -49,17 +46,6 @@ void AddReplacement(StoredDataset dataset, MetaTransaction& transaction) {
   }
   transaction.conditions.push_back({RecordKey(OwnerId(dataset->id())), dataset.revision});
   transaction.puts.push_back({RecordKey(OwnerId(dataset->id())), Encode(dataset.record)});
-}
-
-void AddEndOfLoad(const std::optional<LoadFence>& fence, MetaTransaction& transaction) {
-  if (!fence) return;
-  transaction.conditions.push_back(*fence);
-  transaction.deletes.push_back(fence->key);
-}
-
-void AddPart(OwnerId id, const pb::PartRecord& part, MetaTransaction& transaction) {
-  transaction.conditions.push_back({PartKey(id, part.index()), 0});
-  transaction.puts.push_back({PartKey(id, part.index()), Encode(part)});
 }
 
 }  // namespace
@@ -192,76 +178,42 @@ Task<> Datasets::RequireUnchanged(const std::optional<LoadFence>& fence) {
 }
 
 Task<> Datasets::RecordPart(OwnerId id, pb::PartRecord part, pb::TeamRecord team,
-                            std::optional<LoadFence> fence) {
-  // A refusal stands only if the part is still missing: another sending may have taken the room.
-  std::optional<Error> refusal;
-  for (bool again = false;; again = true) {
+                            std::optional<Load> load) {
+  // A refusal stands only if the part is still missing: another sending may have recorded it.
+  for (std::optional<Error> refusal;;) {
     const StoredDataset upload = co_await GetUpload(id);
     RequireNotWithheld(upload.record);
     if (co_await HasPart(upload, part)) co_return;
     if (refusal) {
-      if (upload->parts() == 1 && !co_await Remove(upload)) continue;
+      const bool ends_upload = refusal->kind() == ErrorKind::kExhausted && upload->parts() == 1;
+      if (ends_upload && !co_await Remove(upload)) continue;
       throw Error(*refusal);
     }
-    if (again) co_await RequireUnchanged(fence);
-    WaitingPart waiting{.upload = id, .part = &part, .fence = &fence};
-    if (team.stored_bytes_max() == 0) {
-      MetaTransaction transaction{.conditions = {{RecordKey(id), upload.revision}},
-                                  .deletes = {keys::Of(keys::kUploads, id)}};
-      AddPart(id, part, transaction);
-      AddEndOfLoad(fence, transaction);
-      if (co_await meta_->Commit(std::move(transaction))) co_return;
-    } else if (Result<> tried = co_await Try(TryWithinQuota(waiting, team));
-               tried.Is(ErrorKind::kExhausted)) {
-      refusal = tried.error();
-    } else {
-      tried.ThrowIfFailed();
+    Result<bool> recorded = co_await Try(TryToRecord(upload, part, team, load));
+    if (recorded.Is(ErrorKind::kExhausted) || recorded.Is(ErrorKind::kNotFound)) {
+      refusal = recorded.error();
+    } else if (recorded.value()) {
+      co_return;
     }
   }
 }
 
-// Returns once a write of the part has been tried. Only the store can say whether it is recorded.
-Task<> Datasets::TryWithinQuota(WaitingPart& waiting, const pb::TeamRecord& team) {
-  const OwnerId id = waiting.upload;
-  waiting_parts_.push_back(waiting);
-  const Semaphore::Permit turn = co_await recording_.Acquire();
-  if (waiting.tried) co_return;
-  const Usage more{.stored_bytes = StoredBytes(waiting.part->contents())};
-  const Load load{.upload = id, .part = waiting.part->index()};
-  Allowance allowance = co_await CheckQuota(*meta_, team, more, load);
-  StoredDataset upload = co_await GetUpload(id);
-  pb::PartTally tally = co_await TallyParts(*meta_, upload.record);
-  std::set<uint32_t> recorded;
-  for (const WaitingPart* one : TakeBatch(waiting, allowance.spare_bytes)) {
-    recorded.insert(one->part->index());
-    AddToTally(*one->part, tally);
-    AddPart(id, *one->part, allowance.guard);
-    AddEndOfLoad(*one->fence, allowance.guard);
+// False if the upload, the part or the load has changed meanwhile.
+Task<bool> Datasets::TryToRecord(const StoredDataset& upload, const pb::PartRecord& part,
+                                 const pb::TeamRecord& team, std::optional<Load> load) {
+  if (team.stored_bytes_max() != 0) {
+    CHECK(load.has_value());
+    co_await reservations_->Convert(team, *load, part);
+    co_return true;
   }
-  EndLoadsWithoutRoom(allowance, id, recorded);
-  *upload.record.mutable_tally() = tally;
-  AddReplacement(upload, allowance.guard);
-  allowance.guard.deletes.push_back(keys::Of(keys::kUploads, id));
-  co_await meta_->Commit(std::move(allowance.guard));
-}
-
-// The first, and the waiting parts of its upload that fit beside it. Valid until the next wait.
-std::vector<const Datasets::WaitingPart*> Datasets::TakeBatch(const WaitingPart& first,
-                                                              uint64_t& spare_bytes) {
-  std::vector<const WaitingPart*> batch = {&first};
-  std::set<uint32_t> indexes = {first.part->index()};
-  size_t batch_bytes = first.part->ByteSizeLong();
-  for (WaitingPart& other : waiting_parts_) {
-    if (other.tried || other.upload != first.upload) continue;
-    batch_bytes += other.part->ByteSizeLong();
-    if (batch.size() == kBatchPartsMax || batch_bytes > kBatchBytesMax) break;
-    const uint64_t bytes = StoredBytes(other.part->contents());
-    if (bytes > spare_bytes || !indexes.insert(other.part->index()).second) continue;
-    spare_bytes -= bytes;
-    other.tried = true;
-    batch.push_back(&other);
-  }
-  return batch;
+  const OwnerId id(upload->id());
+  MetaTransaction transaction{.conditions = {{RecordKey(id), upload.revision}},
+                              .deletes = {keys::Of(keys::kUploads, id)}};
+  // The team may have been given a quota since this request came. Its count lacks the part.
+  transaction.deletes.push_back(keys::Of(keys::kQuotas, upload->team()));
+  AddPart(id, part, transaction);
+  if (load) AddEndOfLoad(co_await loads_->Fence(*load), transaction);
+  co_return (co_await meta_->Commit(std::move(transaction))).has_value();
 }
 
 Task<StoredDataset> Datasets::Seal(OwnerId id, pb::DatasetContents contents,
@@ -275,7 +227,7 @@ Task<StoredDataset> Datasets::Seal(OwnerId id, pb::DatasetContents contents,
       contents.set_bytes_not_in_place((co_await TallyParts(*meta_, upload.record)).stored_bytes());
     }
     MetaTransaction transaction = note;
-    AddEndOfLoad(fence, transaction);
+    if (fence) AddEndOfLoad(*fence, transaction);
     upload.record.set_state(Record::READY);
     *upload.record.mutable_contents() = contents;
     AddReplacement(upload, transaction);

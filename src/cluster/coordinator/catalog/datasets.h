@@ -11,6 +11,7 @@
 #include "cluster/coordinator/catalog/loads.h"
 #include "cluster/coordinator/catalog/owners.h"
 #include "cluster/coordinator/catalog/records.h"
+#include "cluster/coordinator/catalog/reservations.h"
 #include "cluster/protocol/ids.h"
 #include "runtime/base/signal.h"
 #include "runtime/base/task.h"
@@ -28,8 +29,12 @@ Event DatasetEvent(Actor by, const pb::DatasetRecord& dataset, std::string_view 
 
 class Datasets {
  public:
-  Datasets(Host& host, MetaStore& meta, Owners& owners)
-      : host_(&host), meta_(&meta), owners_(&owners) {}
+  Datasets(Host& host, MetaStore& meta, Owners& owners, Loads& loads, Reservations& reservations)
+      : host_(&host),
+        meta_(&meta),
+        owners_(&owners),
+        loads_(&loads),
+        reservations_(&reservations) {}
 
   // The team's upload of this name, which is begun if there is none. It may be READY already.
   // The upload's id owns its blobs. Throws kConflict if it has another number of parts.
@@ -46,12 +51,14 @@ class Datasets {
   // Keeps the first part of each index, also after the seal. Throws kConflict if there is one with
   // another fingerprint. Throws kExhausted if `team` has no room for a new one, and then removes an
   // upload in one part.
-  // The write that records it ends the load of `fence`. Throws kUnavailable if that has changed.
+  // The write that records it ends `load`, which a quota of bytes requires. Throws kNotFound if
+  // that has ended already.
   Task<> RecordPart(OwnerId id, pb::PartRecord part, pb::TeamRecord team,
-                    std::optional<LoadFence> fence = {});
+                    std::optional<Load> load = {});
 
   // Makes the upload a dataset. If it is one already, returns that. This needs no room in the
-  // quota, since the parts count already. For `fence`, see RecordPart.
+  // quota, since the parts count already. The write ends the load of `fence`. Throws kUnavailable
+  // if that has changed.
   Task<StoredDataset> Seal(OwnerId id, pb::DatasetContents contents,
                            std::optional<LoadFence> fence = {}, MetaTransaction note = {});
 
@@ -100,17 +107,10 @@ class Datasets {
   Task<> Release(OwnerId id);
 
  private:
-  struct WaitingPart : UnlinkingHook {
-    OwnerId upload;
-    const pb::PartRecord* part = nullptr;
-    const std::optional<LoadFence>* fence = nullptr;
-    bool tried = false;  // By the write of another.
-  };
-
   Task<bool> HasPart(const StoredDataset& upload, const pb::PartRecord& part);
   Task<> RequireUnchanged(const std::optional<LoadFence>& fence);
-  Task<> TryWithinQuota(WaitingPart& waiting, const pb::TeamRecord& team);
-  std::vector<const WaitingPart*> TakeBatch(const WaitingPart& first, uint64_t& spare_bytes);
+  Task<bool> TryToRecord(const StoredDataset& upload, const pb::PartRecord& part,
+                         const pb::TeamRecord& team, std::optional<Load> load);
   Task<std::optional<StoredDataset>> Named(std::string team, std::string name);
   Task<StoredDataset> GetUpload(OwnerId id);
   Task<bool> TakeOver(OwnerId id, uint64_t incarnation, MetaTransaction fence);
@@ -119,16 +119,14 @@ class Datasets {
   Host* host_;
   MetaStore* meta_;
   Owners* owners_;
+  Loads* loads_;
+  Reservations* reservations_;
   std::map<std::string, StoredDataset> found_;  // By "TEAM/NAME".
 
   // All parts of an upload ask at once to begin it and to keep it alive. One write does for all.
   Semaphore beginning_{1};
   std::map<std::string, Instant> begun_lately_;  // By name key: when a try ended.
   std::map<OwnerId, Instant> kept_alive_lately_;
-
-  // Of the writes that one check of a quota allows, only one succeeds. So parts go in batches.
-  Semaphore recording_{1};
-  UnlinkingList<WaitingPart> waiting_parts_;
 };
 
 }  // namespace eshuf

@@ -44,8 +44,8 @@ inline constexpr std::string_view kParts = "catalog/part/";
 // ID: the id of the latest run of a load in one part, or zeros. A load that has no whole part yet
 // writes it again and again.
 inline constexpr std::string_view kUploads = "catalog/upload/";
-// ID/INDEX/RUN: the bytes that a running load has sent. RUN is all `f` for a load that has stopped
-// and may be resumed.
+// ID/INDEX/RUN: the bytes that a running load has sent, or under a quota reserved. RUN is all `f`
+// for a load that has stopped and may be resumed.
 inline constexpr std::string_view kLoads = "catalog/load/";
 // ID: the dictionary that the parts of an upload share, until it is ready.
 inline constexpr std::string_view kDictionaries = "catalog/dictionary/";
@@ -108,8 +108,8 @@ inline constexpr std::string_view kTeams = "catalog/team/";
 // or an ended grant. A token is also void if its `maker` is the hash of one that is revoked, or has
 // no record.
 inline constexpr std::string_view kTokens = "catalog/token/";
-// TEAM: written whenever a team is changed, or one with a quota grows. After a submission it holds
-// the Unix second, the team's bytes and its jobs, in decimal with spaces. Otherwise it is empty.
+// TEAM: written whenever a team is changed, or one with a quota grows. It is empty, or holds the
+// Unix second of a recount, and the team's bytes and jobs, in decimal with spaces. See quota.h.
 inline constexpr std::string_view kQuotas = "catalog/quota/";
 // The checksum of a backup that is partly restored, or empty while the restore begins. It shuts the
 // catalog.

@@ -1,5 +1,7 @@
 #include "cluster/coordinator/catalog/loads.h"
 
+#include <algorithm>
+#include <string>
 #include <string_view>
 #include <utility>
 
@@ -20,6 +22,16 @@ uint64_t PopId(std::string_view& key) {
   return id;
 }
 
+ListedLoad Parse(const MetaEntry& entry) {
+  ListedLoad listed{.bytes_sent = std::min(StoredId(entry.value), kLoadedBytesMax),
+                    .fence = {entry.key, entry.revision}};
+  std::string_view key = entry.key;
+  listed.load.incarnation = PopId(key);
+  listed.load.part = static_cast<uint32_t>(PopId(key));
+  listed.load.upload = OwnerId(PopId(key));
+  return listed;
+}
+
 MetaTransaction Ending(Load load, uint64_t bytes_to_keep) {
   MetaTransaction ending{.deletes = {KeyOf(load)}};
   if (load.paused() || bytes_to_keep < kPausedLoadBytesMin) return ending;
@@ -35,28 +47,40 @@ Task<> Loads::Begin(Load load) {
   co_await meta_->Commit(std::move(begin));
 }
 
-Task<bool> Loads::Renew(Load load, uint64_t bytes_sent, bool at_once) {
-  const std::optional<MetaEntry> entry = co_await meta_->Get(KeyOf(load));
-  if (!entry) co_return false;
-  if (host_->Now() - forgotten_ > kLoadWritePeriod) {
-    written_lately_.clear();
-    forgotten_ = host_->Now();
-  }
-  if (written_lately_.contains(entry->key) && !at_once) co_return true;
-  MetaTransaction renew{.conditions = {{entry->key, entry->revision}},
-                        .puts = {{entry->key, IdText(bytes_sent)}}};
-  if (co_await meta_->Commit(std::move(renew))) written_lately_.insert(entry->key);
+Task<bool> Loads::Renew(Load load, uint64_t bytes_sent) {
+  const std::optional<ListedLoad> listed = co_await Find(load);
+  if (!listed) co_return false;
+  if (!IsRenewalDue(load)) co_return true;
+  MetaTransaction renewal;
+  AddRenewal(*listed, bytes_sent, renewal);
+  if (co_await meta_->Commit(std::move(renewal))) NoteRenewed(load);
   co_return true;
 }
 
-Task<LoadFence> Loads::Fence(Load load) {
-  const std::optional<MetaEntry> entry = co_await meta_->Get(KeyOf(load));
-  if (!entry) throw LoadEnded();
-  co_return LoadFence{entry->key, entry->revision};
+bool Loads::IsRenewalDue(Load load) {
+  if (host_->Now() - forgotten_ > kLoadWritePeriod) {
+    renewed_lately_.clear();
+    forgotten_ = host_->Now();
+  }
+  return !renewed_lately_.contains(load);
 }
 
-Task<> Loads::End(Load load, uint64_t bytes_to_keep) {
-  co_await meta_->Commit(Ending(load, bytes_to_keep));
+Task<std::optional<ListedLoad>> Loads::Find(Load load) {
+  const std::optional<MetaEntry> entry = co_await meta_->Get(KeyOf(load));
+  co_return entry ? std::optional(Parse(*entry)) : std::nullopt;
+}
+
+Task<LoadFence> Loads::Fence(Load load) {
+  const std::optional<ListedLoad> listed = co_await Find(load);
+  if (!listed) throw LoadEnded();
+  co_return listed->fence;
+}
+
+Task<> Loads::End(Load load) { co_await meta_->Commit(Ending(load, 0)); }
+
+Task<> Loads::Pause(Load load, uint64_t bytes_sent) {
+  const std::optional<ListedLoad> listed = co_await Find(load);
+  co_await meta_->Commit(Ending(load, std::max(bytes_sent, listed ? listed->bytes_sent : 0)));
 }
 
 Task<> Loads::Expire(ListedLoad idle) {
@@ -65,18 +89,23 @@ Task<> Loads::Expire(ListedLoad idle) {
   co_await meta_->Commit(std::move(expire));
 }
 
-Task<std::vector<ListedLoad>> ListLoads(MetaStore& meta) {
-  const MetaListing listing = co_await meta.List(keys::Of(keys::kLoads), 0);
+Task<std::vector<ListedLoad>> ListLoads(MetaStore& meta, std::optional<OwnerId> upload) {
+  const std::string prefix = upload ? keys::Under(keys::kLoads, *upload) : keys::Of(keys::kLoads);
+  const MetaListing listing = co_await meta.List(prefix, 0);
   std::vector<ListedLoad> loads;
-  for (const MetaEntry& entry : listing.entries) {
-    ListedLoad& listed = loads.emplace_back(
-        ListedLoad{.bytes_sent = StoredId(entry.value), .fence = {entry.key, entry.revision}});
-    std::string_view key = entry.key;
-    listed.load.incarnation = PopId(key);
-    listed.load.part = static_cast<uint32_t>(PopId(key));
-    listed.load.upload = OwnerId(PopId(key));
-  }
+  loads.reserve(listing.entries.size());
+  for (const MetaEntry& entry : listing.entries) loads.push_back(Parse(entry));
   co_return loads;
+}
+
+void AddRenewal(const ListedLoad& listed, uint64_t bytes_sent, MetaTransaction& transaction) {
+  transaction.conditions.push_back(listed.fence);
+  transaction.puts.push_back({listed.fence.key, IdText(bytes_sent)});
+}
+
+void AddEndOfLoad(const LoadFence& fence, MetaTransaction& transaction) {
+  transaction.conditions.push_back(fence);
+  transaction.deletes.push_back(fence.key);
 }
 
 Error LoadEnded() {

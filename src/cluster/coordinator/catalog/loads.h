@@ -10,8 +10,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <set>
-#include <string>
 #include <vector>
 
 #include "cluster/coordinator/meta/meta_store.h"
@@ -28,7 +28,12 @@ struct Load {
 
   static constexpr uint64_t kPaused = UINT64_MAX;  // As an incarnation.
   [[nodiscard]] bool paused() const { return incarnation == kPaused; }
+
+  auto operator<=>(const Load& other) const = default;
 };
+
+// What clients claim is cut to this, and so are sums of that, which then cannot overflow.
+inline constexpr uint64_t kLoadedBytesMax = uint64_t{1} << 62;
 
 // A write on this condition is applied only if the load has been under way all along.
 using LoadFence = MetaTransaction::Condition;
@@ -45,15 +50,23 @@ class Loads {
 
   Task<> Begin(Load load);
 
-  // Shows that the load is alive. False if it has ended. Unless it is wanted `at_once`, that is
-  // written at most every ten seconds.
-  Task<bool> Renew(Load load, uint64_t bytes_sent, bool at_once);
+  // Shows that the load is alive. False if it has ended. Under a quota, see Reservations.
+  Task<bool> Renew(Load load, uint64_t bytes_sent);
+
+  // That a load is alive is written only about every ten seconds.
+  bool IsRenewalDue(Load load);
+  void NoteRenewed(Load load) { renewed_lately_.insert(load); }
+
+  // None if the load has ended.
+  Task<std::optional<ListedLoad>> Find(Load load);
 
   // Throws kNotFound if the load has ended.
   Task<LoadFence> Fence(Load load);
 
-  // The load is only paused if it has enough `bytes_to_keep`.
-  Task<> End(Load load, uint64_t bytes_to_keep = 0);
+  Task<> End(Load load);
+
+  // Ends the load instead if it has too few bytes. It keeps no fewer than its entry had.
+  Task<> Pause(Load load, uint64_t bytes_sent);
 
   // Ends or pauses a load unless it has been renewed since it was listed.
   Task<> Expire(ListedLoad idle);
@@ -61,11 +74,16 @@ class Loads {
  private:
   Host* host_;
   MetaStore* meta_;
-  std::set<std::string> written_lately_;
+  std::set<Load> renewed_lately_;
   Instant forgotten_;
 };
 
-Task<std::vector<ListedLoad>> ListLoads(MetaStore& meta);
+// Of one upload, or of all.
+Task<std::vector<ListedLoad>> ListLoads(MetaStore& meta, std::optional<OwnerId> upload = {});
+
+// These make a transaction fail if the load's entry has changed.
+void AddRenewal(const ListedLoad& listed, uint64_t bytes_sent, MetaTransaction& transaction);
+void AddEndOfLoad(const LoadFence& fence, MetaTransaction& transaction);
 
 // What a load is told once it has ended.
 Error LoadEnded();

@@ -22,7 +22,7 @@ class Quota : public testing::Test {
   void Submit(const std::string& team, uint64_t id, int64_t second = 1) {
     team_.set_name(team);
     MetaTransaction transaction =
-        host_->Run(CheckQuotaForJob(store_, team_, {.stored_bytes = 10, .jobs = 1}, second));
+        host_->Run(CheckQuota(catalog_, team_, {.stored_bytes = 10, .jobs = 1}, second));
     pb::JobRecord job;
     job.set_team(team);
     job.set_bytes(10);
@@ -32,6 +32,7 @@ class Quota : public testing::Test {
 
   std::unique_ptr<RealHost> host_ = RealHost::Make();
   CountingStore store_{*host_};
+  Catalog catalog_{*host_, store_};
   pb::TeamRecord team_;
 };
 
@@ -50,10 +51,9 @@ TEST_F(Quota, ABurstReadsTheRecordsOnceAndIsStillExact) {
 TEST_F(Quota, AllTeamsAreMeasuredInAsFewReadsAsOne) {
   for (int team = 0; team < 50; ++team) Submit("t" + std::to_string(team), 0);
   store_.listings = 0;
-  host_->Run(MeasureUsage(store_, "t7"));
+  host_->Run(MeasureUsage(catalog_, "t7"));
   const int for_one = std::exchange(store_.listings, 0);
-  Catalog catalog(*host_, store_);
-  const auto usages = host_->Run(MeasureUsageOfAll(catalog));
+  const auto usages = host_->Run(MeasureUsageOfAll(catalog_));
   EXPECT_EQ(store_.listings, for_one);
   EXPECT_EQ(usages.size(), 50);
   EXPECT_EQ(usages.at("t7").stored_bytes, 10);

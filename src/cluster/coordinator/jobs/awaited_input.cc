@@ -110,15 +110,16 @@ Task<std::optional<pb::AwaitedInput>> FindClosedInput(Catalog& catalog, const pb
   co_return std::nullopt;
 }
 
-Task<MetaTransaction> RequireQuota(Catalog& catalog, pb::AwaitedInput::Quota need) {
-  const StoredTeam team = co_await catalog.teams.Get(need.team());
+Task<MetaTransaction> RequireQuota(CoordinatorContext& coordinator, pb::AwaitedInput::Quota need) {
+  const StoredTeam team = co_await coordinator.catalog.teams.Get(need.team());
   const Usage more{.stored_bytes = need.more_bytes()};
-  co_return (co_await CheckQuota(catalog.meta, team.record, more)).guard;
+  co_return co_await CheckQuota(coordinator.catalog, team.record, more,
+                                coordinator.host.UnixSeconds());
 }
 
 Task<bool> IsStillAway(CoordinatorContext& coordinator, const pb::AwaitedInput& awaited) {
   if (awaited.has_quota()) {
-    co_return !(co_await Try(RequireQuota(coordinator.catalog, awaited.quota()))).ok();
+    co_return !(co_await Try(RequireQuota(coordinator, awaited.quota()))).ok();
   }
   const Fleet fleet = coordinator.fleet;
   const StoredDataset dataset =

@@ -20,7 +20,7 @@ Task<std::optional<pb::AwaitedInput>> FindAwaitedIndex(CoordinatorContext& coord
 Task<std::optional<pb::AwaitedInput>> FindClosedInput(Catalog& catalog, const pb::JobRecord& job);
 
 // The guard of CheckQuota. Throws kExhausted if the team has no room.
-Task<MetaTransaction> RequireQuota(Catalog& catalog, pb::AwaitedInput::Quota need);
+Task<MetaTransaction> RequireQuota(CoordinatorContext& coordinator, pb::AwaitedInput::Quota need);
 
 // Whether it is out of reach and may come back. Throws kUnavailable if that cannot be told just
 // now.

@@ -356,7 +356,7 @@ class JobDriver {
     need.set_team(job_.team());
     need.set_job(job_.id());
     need.set_more_bytes(bytes - paid);
-    Result<MetaTransaction> guard = co_await Try(RequireQuota(coordinator_->catalog, need));
+    Result<MetaTransaction> guard = co_await Try(RequireQuota(*coordinator_, need));
     if (guard.Is(ErrorKind::kExhausted)) {
       awaited.set_what(fmt::format("room for more than its estimate: {}", guard.error().what()));
       progress_->awaited = awaited;

@@ -1,78 +1,57 @@
 #include "cluster/worker/load/loaded_bytes.h"
 
 #include <algorithm>
-#include <charconv>
-#include <vector>
 
 #include "cluster/protocol/coding.h"
-#include "cluster/protocol/load_blocks.h"
-#include "records/codec/coded_record.h"
+#include "cluster/protocol/load_proofs.h"
+#include "cluster/protocol/load_timing.h"
 
 namespace eshuf {
 namespace {
 
-constexpr size_t kUploadsRememberedMax = 1024;
-constexpr size_t kLoadsRememberedMax = 16'384;  // More than an upload has parts.
-
-// That of coded records of one byte, with their sizes.
-constexpr double kRecordShareMin = 1.0 / (1 + CodingBytesMax(1, 1) + sizeof(uint32_t));
-
-// The label of a block's unit begins with its part. UINT32_MAX for any other blob.
-uint32_t PartOf(std::string_view name) {
-  uint32_t part = UINT32_MAX;
-  if (name.starts_with(kBlockNamePrefix)) {
-    std::from_chars(name.begin() + kBlockNamePrefix.size(), name.end(), part);
-  }
-  return part;
-}
+constexpr size_t kLoadsRememberedMax = 12'288;  // More than an upload has parts.
+constexpr size_t kBlocksRememberedMax = 4 * kSampledBlocksMax;
 
 }  // namespace
 
-void LoadedBytes::NoteBlock(const pb::Blob& blob, uint64_t record_bytes) {
-  if (seen_.size() == kUploadsRememberedMax) seen_.clear();
-  Seen& seen = seen_[OwnerId(blob.owner())];
-  seen.blob_bytes += static_cast<double>(blob.size());
-  seen.record_bytes += static_cast<double>(record_bytes);
-}
-
-void LoadedBytes::NoteStored(uint64_t load, const pb::Blob& blob) {
-  if (stored_bytes_.size() == kLoadsRememberedMax) stored_bytes_.clear();
-  stored_bytes_[{OwnerId(blob.owner()), load}] += blob.size();
+void LoadedBytes::NoteStored(uint64_t load, const pb::Blob& blob, uint64_t record_bytes) {
+  if (loads_.size() == kLoadsRememberedMax || blocks_ == kBlocksRememberedMax) MakeRoom();
+  const OwnerId upload(blob.owner());
+  Seen& seen = loads_[{upload, load}];
+  seen.used = worker_->host.Now();
+  blocks_ -= seen.sample.size();
+  seen.sample.Add(LoadProofs(worker_->secret, upload).HashOf(blob), blob.size(), record_bytes);
+  blocks_ += seen.sample.size();
 }
 
 void LoadedBytes::NoteRead(uint64_t load, const pb::Block& block) {
-  NoteBlock(block.blob(), DecodedDigestOf(block).bytes());
-  NoteStored(load, block.blob());
+  NoteStored(load, block.blob(), DecodedDigestOf(block).bytes());
 }
 
-// No more than the blocks' own bytes count, since a few that code very well may not be typical.
-Task<pb::LoadedBytes> LoadedBytes::Count(const pb::CountLoaded& request) {
-  const OwnerId upload(request.upload());
-  const auto& wanted = request.wanted();
-  uint64_t of_no_part = 0;
-  std::vector<uint64_t> of_wanted(wanted.size());
-  const auto add = [&](std::string_view name, uint64_t bytes) {
-    const uint32_t part = PartOf(name);
-    const auto found = std::ranges::lower_bound(wanted, part);
-    if (part >= request.parts()) {
-      of_no_part += bytes;
-    } else if (found != wanted.end() && *found == part) {
-      of_wanted[found - wanted.begin()] += bytes;
+// Forgets the loads that have ended, and thins the largest samples. Coordinators keep what they
+// have counted.
+void LoadedBytes::MakeRoom() {
+  const Instant ended = worker_->host.Now() - kUploadIdleMax;
+  std::erase_if(loads_, [&](const auto& load) { return load.second.used < ended; });
+  if (loads_.size() == kLoadsRememberedMax) loads_.clear();
+  for (size_t each_max = kSampledBlocksMax;; each_max /= 2) {
+    blocks_ = 0;
+    for (auto& [key, seen] : loads_) {
+      seen.sample.ThinTo(each_max);
+      blocks_ += seen.sample.size();
     }
-  };
-  co_await worker_->host.Offload([&] { worker_->blobs.ForEachFileSize(upload, add); });
-  double share = kRecordShareMin;
-  if (const auto seen = seen_.find(upload); seen != seen_.end()) {
-    share = std::clamp(seen->second.record_bytes / (seen->second.blob_bytes + 1), share, 1.0);
+    if (blocks_ <= kBlocksRememberedMax / 4 * 3) return;
   }
+}
+
+Task<pb::LoadedBytes> LoadedBytes::Count(const pb::CountLoaded& request) {
   pb::LoadedBytes loaded;
-  for (int index = 0; index < std::min(wanted.size(), request.loads_size()); ++index) {
-    const uint64_t of_part =
-        of_wanted[std::ranges::lower_bound(wanted, wanted[index]) - wanted.begin()] +
-        (of_no_part / request.parts());
-    const auto own = stored_bytes_.find({upload, request.loads(index)});
-    const uint64_t bytes = own == stored_bytes_.end() ? 0 : std::min(of_part, own->second);
-    loaded.add_of_wanted(static_cast<uint64_t>(share * static_cast<double>(bytes)));
+  for (int index = 0; index < std::min(request.loads_size(), request.levels_size()); ++index) {
+    pb::BlockSample& sample = *loaded.add_samples();
+    const auto found = loads_.find({OwnerId(request.upload()), request.loads(index)});
+    if (found == loads_.end()) continue;
+    found->second.used = worker_->host.Now();
+    sample = found->second.sample.Message(request.levels(index));
   }
   co_return loaded;
 }

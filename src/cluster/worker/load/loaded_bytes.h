@@ -1,10 +1,12 @@
-// How many bytes of records a load has on this worker, whatever its client says of them.
+// Which blocks each load has had stored on this worker, whatever its client tells the coordinators.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <map>
 #include <utility>
 
+#include "cluster/protocol/block_sample.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_messages.pb.h"
 #include "cluster/worker/context.h"
@@ -12,27 +14,25 @@
 
 namespace eshuf {
 
-// The disk tells how large the blocks are. Only the client knows what share of that is records, and
-// it is believed down to the share that the smallest records have. Loads of one part share their
-// blocks' names, so none counts for more than it has itself had stored here.
 class LoadedBytes {
  public:
   explicit LoadedBytes(WorkerContext& worker) : worker_(&worker) {}
 
-  void NoteBlock(const pb::Blob& blob, uint64_t record_bytes);
-  void NoteStored(uint64_t load, const pb::Blob& blob);
-  void NoteRead(uint64_t load, const pb::Block& block);  // Both, if this worker has read its file.
+  void NoteStored(uint64_t load, const pb::Blob& blob, uint64_t record_bytes);
+  void NoteRead(uint64_t load, const pb::Block& block);  // If this worker has read its file.
   Task<pb::LoadedBytes> Count(const pb::CountLoaded& request);
 
  private:
   struct Seen {
-    double blob_bytes = 0;
-    double record_bytes = 0;
+    BlockSample sample;
+    Instant used;  // When it last gained a block, or was asked for.
   };
 
+  void MakeRoom();
+
   WorkerContext* worker_;
-  std::map<OwnerId, Seen> seen_;
-  std::map<std::pair<OwnerId, uint64_t>, uint64_t> stored_bytes_;  // By upload and load.
+  std::map<std::pair<OwnerId, uint64_t>, Seen> loads_;  // By upload and load.
+  size_t blocks_ = 0;                                   // In all their samples.
 };
 
 }  // namespace eshuf

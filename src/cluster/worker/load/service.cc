@@ -31,17 +31,15 @@ class LoadService {
 
   Task<> Store(const pb::StoreBlock& request, Caller caller) {
     RequireBlock(request.blob(), caller);
-    loaded_.NoteBlock(request.blob(), request.record_bytes());
     caller.channel.set_timeout(kFrameHoldTimeout);
     const std::shared_ptr<void> room = co_await room_.Take(request.blob().size());
     co_await ReceiveBlob(*worker_, request.blob(), caller.channel);
     if (request.last_copy()) co_await Evict(request.blob());
-    co_await SendReceipt(request.blob(), caller);
+    co_await SendReceipt(request.blob(), request.record_bytes(), caller);
   }
 
   Task<> Copy(const pb::CopyBlock& request, Caller caller) {
     RequireBlock(request.blob(), caller);
-    loaded_.NoteBlock(request.blob(), request.record_bytes());
     const LoadProofs proofs(worker_->secret, OwnerId(request.blob().owner()));
     std::vector<pb::Peer> sources;
     for (const pb::SignedPeer& source : request.sources()) {
@@ -56,7 +54,7 @@ class LoadService {
       throw Error(room.error());
     }
     if (request.last_copy()) co_await Evict(request.blob());
-    co_await SendReceipt(request.blob(), caller);
+    co_await SendReceipt(request.blob(), request.record_bytes(), caller);
   }
 
   Task<> Load(const pb::LoadUnit& request, Caller caller) {
@@ -115,8 +113,8 @@ class LoadService {
     co_await worker_->host.Offload([&] { BlobReader(worker_->blobs, blob).Evict(); });
   }
 
-  Task<> SendReceipt(const pb::Blob& blob, Caller caller) {
-    loaded_.NoteStored(caller.claims.load(), blob);
+  Task<> SendReceipt(const pb::Blob& blob, uint64_t record_bytes, Caller caller) {
+    loaded_.NoteStored(caller.claims.load(), blob, record_bytes);
     pb::Receipt receipt;
     receipt.set_signature(LoadProofs(worker_->secret, OwnerId(blob.owner()))
                               .Copy(blob, worker_->id, worker_->state()));

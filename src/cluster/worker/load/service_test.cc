@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "cluster/protocol/block_sample.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_key_requests.pb.h"
 #include "cluster/protocol/load_link_requests.pb.h"
@@ -56,11 +57,24 @@ class LoadServiceTest : public testing::Test {
   std::string Store(const pb::Blob& blob) {
     pb::StoreBlock request;
     *request.mutable_blob() = blob;
+    request.set_record_bytes(kBytes.size());
     return Ask("a", request, kBytes);
   }
 
   const pb::Peer& peer(const std::string& name) { return workers_.at(name).peer(); }
   uint64_t state(const std::string& name) { return StateOf(workers_.at(name)); }
+
+  // What a coordinator finds of the load that the pass is for.
+  BlockSample CountOn(const std::string& worker) {
+    RpcClient rpc(*host_, MakeClusterPass(kSecret));
+    pb::CountLoaded request;
+    request.set_upload(kUpload);
+    request.add_loads(0);
+    request.add_levels(0);
+    BlockSample sample;
+    sample.Merge(host_->Run(rpc.Ask<pb::LoadedBytes>(peer(worker), request, 60s)).samples(0));
+    return sample;
+  }
 
   // Has one worker store the keys, and the other check a slice of them. Returns any refusal.
   std::string CheckKeys(const pb::SampleKeys& keys, uint32_t slice, uint32_t slices) {
@@ -129,6 +143,11 @@ TEST_F(LoadServiceTest, APassStoresOnlyBlocksOfItsOwnUpload) {
   EXPECT_THAT(Store(BlobNamed("block-0", OwnerId(kUpload + 1))),
               testing::HasSubstr("does not allow"));
   EXPECT_THAT(Store(BlobNamed("d-0")), testing::HasSubstr("blocks only"));
+}
+
+TEST_F(LoadServiceTest, ABlockThatIsSentTwiceCountsOnce) {
+  for (const char* name : {"block-0", "block-1", "block-0"}) Store(BlobNamed(name));
+  EXPECT_EQ(CountOn("a").RecordBytesAtLeast(), 2 * kBytes.size());
 }
 
 TEST_F(LoadServiceTest, AWorkerFetchesOnlyFromAnAddressThatACoordinatorSigned) {

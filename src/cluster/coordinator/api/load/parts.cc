@@ -159,10 +159,8 @@ Task<> Record(CoordinatorContext& coordinator, const pb::TeamRecord& team,
   part.set_fingerprint(summary.SerializeAsString());
   *part.mutable_contents() = co_await Save(coordinator, load.upload, std::move(dataset),
                                            upload->parts() == 1, summary.cached());
-  Result<LoadFence> fence = co_await Try(catalog.loads.Fence(load));
-  if (!fence.ok() && co_await catalog.datasets.Part(load.upload, load.part)) co_return;
-  Result<> recorded =
-      co_await Try(catalog.datasets.RecordPart(load.upload, std::move(part), team, fence.value()));
+  const Result<> recorded =
+      co_await Try(catalog.datasets.RecordPart(load.upload, std::move(part), team, load));
   if (!recorded.Is(ErrorKind::kConflict)) recorded.ThrowIfFailed();
 }
 

@@ -13,7 +13,6 @@
 #include "cluster/coordinator/api/load/repair.h"
 #include "cluster/coordinator/api/load/trim.h"
 #include "cluster/coordinator/catalog/keys.h"
-#include "cluster/coordinator/catalog/quota.h"
 #include "cluster/coordinator/cleanup/uploads.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_blocks.h"
@@ -65,44 +64,24 @@ void Authorize(CoordinatorContext& coordinator, const Principal& caller,
   roots.set_signature(proofs.Roots(roots));
 }
 
-// Refuses a load that is past the quota already, or ends the later ones whose room it has taken.
-// What it has sent counts twice once its part is recorded, so that is asked last.
-Task<> TakeRoom(Catalog& catalog, const pb::TeamRecord& team, Load load, uint64_t bytes) {
-  if (bytes == 0) co_return;
-  const Usage more{.stored_bytes = bytes};
-  Result<Allowance> room = co_await Try(CheckQuota(catalog.meta, team, more, load));
-  MetaTransaction endings;
-  if (!room.Is(ErrorKind::kExhausted)) {
-    Allowance& allowance = room.value();
-    EndLoadsWithoutRoom(allowance, load.upload, {});
-    endings.deletes = std::move(allowance.guard.deletes);
-    if (endings.deletes.empty()) co_return;
-  }
-  if (co_await catalog.datasets.Part(load.upload, load.part)) co_return;
-  room.ThrowIfFailed();
-  co_await catalog.meta.Commit(std::move(endings));
-}
-
-// A load whose part is recorded has ended, but its client may still wait for the join.
-Task<> RenewLoad(Catalog& catalog, UploadMeter& meter, const pb::TeamRecord& team,
-                 const StoredDataset& upload, const pb::UploadRequest& request) {
+// Under a quota, returns how much more the load may send before it reserves again. A load whose
+// part is recorded has ended, but its client may still wait for the join.
+Task<uint64_t> RenewLoad(Catalog& catalog, UploadMeter& meter, const pb::TeamRecord& team,
+                         const StoredDataset& upload, const pb::UploadRequest& request) {
   const Load load = LoadOf(upload, request);
   co_await catalog.datasets.KeepAlive(load.upload);
-  UploadMeter::Charge charge{.bytes = request.bytes_sent(), .quota_bytes = team.stored_bytes_max()};
-  const bool has_quota = charge.quota_bytes != 0;
-  if (has_quota) charge.bytes = co_await meter.BytesToCharge(load, request, upload->parts());
-  // A check lists all loads, so parts that only wait for their seal must not each repeat it.
-  const bool must_check = has_quota && charge != meter.LastAllowed(load);
-  if (!co_await catalog.loads.Renew(load, charge.bytes, must_check)) {
-    if (co_await catalog.datasets.Part(load.upload, load.part)) co_return;
-    // If the quota is why the load was ended, its refusal says more.
-    const Usage more{.stored_bytes = charge.bytes};
-    if (has_quota && charge.bytes > 0) co_await CheckQuota(catalog.meta, team, more, load);
-    throw LoadEnded();
+  Result<uint64_t> spare_bytes(0);
+  if (team.stored_bytes_max() != 0) {
+    const uint64_t audited = co_await meter.BytesAtLeast(load, upload->parts());
+    const uint64_t bytes = std::max(request.bytes_sent(), audited);
+    spare_bytes = co_await Try(catalog.reservations.Reserve(team, load, bytes));
+  } else if (!co_await catalog.loads.Renew(load, request.bytes_sent())) {
+    spare_bytes = Result<uint64_t>(LoadEnded());
   }
-  if (!must_check) co_return;
-  co_await TakeRoom(catalog, team, load, charge.bytes);
-  meter.LastAllowed(load) = charge;
+  const bool has_ended =
+      spare_bytes.Is(ErrorKind::kNotFound) || spare_bytes.Is(ErrorKind::kExhausted);
+  if (has_ended && co_await catalog.datasets.Part(load.upload, load.part)) co_return 0;
+  co_return spare_bytes.value() / upload->parts();
 }
 
 // Of the same part. One that was killed is listed for a while yet, and keeps its blocks.
@@ -118,8 +97,10 @@ Task<HttpResponse> GrantUpload(CoordinatorContext& coordinator, UploadMeter& met
   co_await membership.Settled();
   const StoredDataset upload = co_await FindUpload(coordinator, call.caller, request);
   pb::UploadGrant grant;
+  grant.set_must_reserve(call.caller.team.stored_bytes_max() != 0);
   if (request.upload() != 0) {
-    co_await RenewLoad(coordinator.catalog, meter, call.caller.team, upload, request);
+    grant.set_spare_bytes(
+        co_await RenewLoad(coordinator.catalog, meter, call.caller.team, upload, request));
   } else if (const auto part = co_await ReadRecord<pb::PartRecord>(
                  coordinator.catalog.meta,
                  keys::Of(keys::kParts, upload->id(), uint64_t{request.part()}))) {
@@ -157,14 +138,15 @@ Task<HttpResponse> ProposeDictionary(CoordinatorContext& coordinator, const ApiC
 Task<HttpResponse> GiveUp(CoordinatorContext& coordinator, const ApiCall& call) {
   const auto request = ParseBody<pb::UploadRequest>(call);
   const StoredDataset upload = co_await FindUpload(coordinator, call.caller, request);
-  co_await coordinator.catalog.loads.End(LoadOf(upload, request),
-                                         request.may_resume() ? request.bytes_sent() : 0);
+  const Load load = LoadOf(upload, request);
+  Loads& loads = coordinator.catalog.loads;
+  if (request.may_resume()) {
+    co_await loads.Pause(load, request.bytes_sent());
+  } else {
+    co_await loads.End(load);
+  }
   // Other machines may still be sending their parts, or this same one.
-  const auto is_of_upload = [&](const ListedLoad& other) {
-    return other.load.upload == upload->id();
-  };
-  if (upload->parts() == 1 &&
-      std::ranges::none_of(co_await ListLoads(coordinator.catalog.meta), is_of_upload)) {
+  if (upload->parts() == 1 && (co_await ListLoads(coordinator.catalog.meta, load.upload)).empty()) {
     co_await AbandonUpload(coordinator, OwnerId(upload->id()), request.incarnation());
   }
   co_return ProtobufResponse(pb::Empty());

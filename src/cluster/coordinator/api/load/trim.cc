@@ -14,9 +14,9 @@ namespace {
 // A load ends as its part is recorded, so the part is read last. One that begins after this look
 // revokes the permit with its receipts.
 Task<bool> IsAlone(Catalog& catalog, Load load) {
-  std::vector<ListedLoad> loads = co_await ListLoads(catalog.meta);
+  std::vector<ListedLoad> loads = co_await ListLoads(catalog.meta, load.upload);
   std::erase_if(loads, [&](const ListedLoad& one) {
-    return one.load.upload != load.upload || one.load.part != load.part || one.load.paused();
+    return one.load.part != load.part || one.load.paused();
   });
   if (loads.size() != 1 || loads.front().load.incarnation != load.incarnation) co_return false;
   if (co_await catalog.owners.IsRestored(load.upload)) co_return false;

@@ -1,0 +1,244 @@
+#include "cluster/coordinator/catalog/reservations.h"
+
+#include <algorithm>
+#include <iterator>
+#include <optional>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/catalog/quota.h"
+#include "cluster/coordinator/catalog/quota_division.h"
+#include "runtime/base/bytes.h"
+
+namespace eshuf {
+
+struct Claim {
+  pb::TeamRecord team;
+  Load load;
+  uint64_t bytes = 0;
+  std::optional<pb::PartRecord> part{};  // To be recorded.
+  std::optional<ListedLoad> entry{};     // As it was before the claim joined the line.
+  bool must_write = false;               // To show that the load is alive.
+  std::optional<Result<uint64_t>> answer{};
+  Signal answered{};
+};
+
+namespace {
+
+using Batch = std::vector<std::shared_ptr<Claim>>;  // Of one quota, and of different parts.
+using Upload = Stored<pb::DatasetRecord>;
+
+constexpr size_t kBatchClaimsMax = 256;
+constexpr size_t kBatchBytesMax = 256 * kKiB;  // A part's record holds its CSV header.
+constexpr size_t kLoadsEndedMax = MetaTransaction::kOperationsMax / 2;  // By one write.
+
+// Leaves the others in their order, and drops those whose callers have given up.
+Batch TakeBatch(std::deque<std::weak_ptr<Claim>>& line) {
+  Batch batch;
+  std::set<std::pair<OwnerId, uint32_t>> parts;
+  size_t bytes = 0;
+  for (const std::weak_ptr<Claim>& waiting : std::exchange(line, {})) {
+    const std::shared_ptr<Claim> claim = waiting.lock();
+    if (!claim) continue;
+    const size_t more = claim->part ? claim->part->ByteSizeLong() : 0;
+    const bool has_place =
+        batch.empty() || (batch.size() < kBatchClaimsMax && bytes + more <= kBatchBytesMax &&
+                          claim->team.stored_bytes_max() == batch.front()->team.stored_bytes_max());
+    if (has_place && parts.emplace(claim->load.upload, claim->load.part).second) {
+      batch.push_back(claim);
+      bytes += more;
+    } else {
+      line.push_back(claim);
+    }
+  }
+  return batch;
+}
+
+// Requests may overtake each other, so only a seal lowers a reservation.
+uint64_t BytesWanted(const Claim& claim, const ListedLoad& entry) {
+  return claim.part ? claim.bytes : std::max(claim.bytes, entry.bytes_sent);
+}
+
+// One write for a batch, and the answers that hold once it is applied.
+struct Settlement {
+  // A part's upload must be in `uploads`.
+  void Grant(const Claim& claim, const ListedLoad& entry) {
+    const uint64_t bytes = BytesWanted(claim, entry);
+    if (claim.part) {
+      AddToTally(*claim.part, *uploads.at(claim.load.upload).record.mutable_tally());
+      AddPart(claim.load.upload, *claim.part, changes);
+      AddEndOfLoad(entry.fence, changes);
+    } else if (bytes != entry.bytes_sent || claim.must_write) {
+      AddRenewal(entry, bytes, changes);
+    }
+  }
+
+  [[nodiscard]] bool empty() const { return changes.puts.empty() && changes.deletes.empty(); }
+
+  [[nodiscard]] MetaTransaction Write(const QuotaCount& count) const {
+    MetaTransaction write = count.Guard(is_whole ? std::optional(usage) : std::nullopt);
+    std::ranges::copy(changes.conditions, std::back_inserter(write.conditions));
+    std::ranges::copy(changes.puts, std::back_inserter(write.puts));
+    write.deletes = changes.deletes;
+    for (const auto& [id, upload] : uploads) {
+      write.conditions.push_back({keys::Of(keys::kDatasets, id), upload.revision});
+      write.puts.push_back({keys::Of(keys::kDatasets, id), Encode(upload.record)});
+      write.deletes.push_back(keys::Of(keys::kUploads, id));
+    }
+    return write;
+  }
+
+  Usage usage;           // At least the team's, after the write.
+  bool is_whole = true;  // False if it has too many loads to end, and so leaves some.
+  MetaTransaction changes;
+  std::map<OwnerId, Upload> uploads;  // Those that gain parts.
+  std::map<const Claim*, Error> refusals;
+};
+
+bool TakesParts(const Upload& upload) {
+  return upload->state() == pb::DatasetRecord::UPLOADING && !upload->withheld();
+}
+
+// Grants all the claims, and reads nothing that grows with the team. None unless the count shows
+// that they fit.
+Task<std::optional<Settlement>> SettleByCount(MetaStore& meta, const Batch& batch, Usage count) {
+  const uint64_t quota_bytes = batch.front()->team.stored_bytes_max();
+  Settlement settlement{.usage = count};
+  for (const std::shared_ptr<Claim>& claim : batch) {
+    if (!claim->entry) co_return std::nullopt;
+    settlement.usage.stored_bytes +=
+        claim->bytes - std::min(claim->bytes, claim->entry->bytes_sent);
+    if (settlement.usage.stored_bytes > quota_bytes) co_return std::nullopt;
+  }
+  for (const std::shared_ptr<Claim>& claim : batch) {
+    if (claim->part && !settlement.uploads.contains(claim->load.upload)) {
+      const std::string key = keys::Of(keys::kDatasets, claim->load.upload);
+      std::optional<Upload> upload = co_await ReadRecord<pb::DatasetRecord>(meta, key);
+      if (!upload || !TakesParts(*upload)) co_return std::nullopt;
+      settlement.uploads.emplace(claim->load.upload, std::move(*upload));
+    }
+    settlement.Grant(*claim, *claim->entry);
+  }
+  co_return settlement;
+}
+
+Settlement SettleByAccount(const Batch& batch, const Account& account) {
+  const pb::TeamRecord& team = batch.front()->team;
+  std::map<Load, const Claim*> unmatched;
+  for (const std::shared_ptr<Claim>& claim : batch) unmatched[claim->load] = claim.get();
+
+  std::vector<const Claim*> claims;  // These two are by load.
+  std::vector<Demand> demands;
+  for (const ListedLoad& entry : account.loads) {
+    const Upload& upload = account.uploads.at(entry.load.upload);
+    const bool counts = account.Counts(entry.load);
+    const auto found = unmatched.find(entry.load);
+    const Claim* claim = found == unmatched.end() ? nullptr : found->second;
+    if (claim != nullptr && claim->part && !(counts && TakesParts(upload))) claim = nullptr;
+    if (claim != nullptr) unmatched.erase(found);
+    const uint64_t bytes = claim == nullptr ? entry.bytes_sent : BytesWanted(*claim, entry);
+    claims.push_back(claim);
+    demands.push_back({.load = entry.load,
+                       .upload_created = upload->created(),
+                       .bytes = counts ? bytes : 0,
+                       .seals = claim != nullptr && claim->part});
+  }
+  const uint64_t quota_bytes = team.stored_bytes_max();
+  const Division division =
+      DivideRoom(quota_bytes - std::min(quota_bytes, account.settled.stored_bytes), demands);
+
+  Settlement settlement{.usage = account.settled};
+  settlement.usage.loading_bytes = division.loading_bytes;
+  settlement.usage.stored_bytes += division.sealed_bytes + division.loading_bytes;
+  size_t ended = 0;
+  for (size_t index = 0; index < demands.size(); ++index) {
+    const Claim* const claim = claims[index];
+    const ListedLoad& entry = account.loads[index];
+    if (division.fits[index]) {
+      if (claim == nullptr) continue;
+      if (claim->part) settlement.uploads.insert(*account.uploads.find(entry.load.upload));
+      settlement.Grant(*claim, entry);
+    } else if (claim != nullptr) {
+      AddEndOfLoad(entry.fence, settlement.changes);
+      settlement.refusals.emplace(claim, QuotaPassed(team, settlement.usage, demands[index].bytes));
+    } else if (++ended <= kLoadsEndedMax) {
+      settlement.changes.deletes.push_back(entry.fence.key);
+    } else {
+      settlement.is_whole = false;
+    }
+  }
+  // If the quota is why a load was ended before, its refusal says more.
+  for (const auto& [load, claim] : unmatched) {
+    const bool lacks_room = claim->bytes > 0 && account.Counts(load) &&
+                            settlement.usage.stored_bytes + claim->bytes > quota_bytes;
+    settlement.refusals.emplace(
+        claim, lacks_room ? QuotaPassed(team, settlement.usage, claim->bytes) : LoadEnded());
+  }
+  return settlement;
+}
+
+Task<Settlement> Settle(Host& host, MetaStore& meta, Accounts& accounts, const Batch& batch) {
+  const std::string& team = batch.front()->team.name();
+  // A write that failed although the count stayed the same went by an outdated entry.
+  for (std::optional<int64_t> failed_at;;) {
+    const QuotaCount count = co_await QuotaCount::Read(meta, team, host.UnixSeconds());
+    std::optional<Settlement> settlement;
+    if (count.usage() && failed_at != count.revision()) {
+      settlement = co_await SettleByCount(meta, batch, *count.usage());
+    }
+    if (!settlement) settlement = SettleByAccount(batch, co_await accounts.Read(team));
+    // A recount is written even if nothing else is, so that it serves the next batches.
+    if (settlement->empty() && count.usage()) co_return std::move(*settlement);
+    if (co_await meta.Commit(settlement->Write(count))) co_return std::move(*settlement);
+    failed_at = count.revision();
+  }
+}
+
+}  // namespace
+
+Task<uint64_t> Reservations::Reserve(pb::TeamRecord team, Load load, uint64_t bytes) {
+  const auto claim = std::make_shared<Claim>(std::move(team), load, bytes);
+  claim->bytes = std::min(bytes, kLoadedBytesMax);
+  claim->must_write = loads_->IsRenewalDue(load);
+  const uint64_t spare_bytes = co_await Await(claim);
+  if (claim->must_write) loads_->NoteRenewed(load);
+  co_return spare_bytes;
+}
+
+Task<> Reservations::Convert(pb::TeamRecord team, Load load, pb::PartRecord part) {
+  const auto claim = std::make_shared<Claim>(std::move(team), load, StoredBytes(part.contents()));
+  claim->part = std::move(part);
+  co_await Await(claim);
+}
+
+Task<uint64_t> Reservations::Await(std::shared_ptr<Claim> claim) {
+  claim->entry = co_await loads_->Find(claim->load);
+  const auto [line, is_new] = lines_.try_emplace(claim->team.name());
+  line->second.push_back(claim);
+  if (is_new) servers_.Spawn(Serve(line->first));
+  while (!claim->answer) co_await claim->answered.Wait();
+  co_return claim->answer->value();
+}
+
+// This is a task of its own, so that a caller that gives up wastes no work for the others.
+Task<> Reservations::Serve(std::string team) {
+  for (Batch batch; !(batch = TakeBatch(lines_.at(team))).empty();) {
+    Result<Settlement> settled = co_await Try(Settle(*host_, *meta_, *accounts_, batch));
+    for (const std::shared_ptr<Claim>& claim : batch) {
+      const uint64_t quota_bytes = claim->team.stored_bytes_max();
+      if (!settled.ok()) {
+        claim->answer.emplace(settled.error());
+      } else if (const Settlement& done = settled.value(); done.refusals.contains(claim.get())) {
+        claim->answer.emplace(done.refusals.at(claim.get()));
+      } else {
+        claim->answer.emplace(quota_bytes - std::min(quota_bytes, done.usage.stored_bytes));
+      }
+      claim->answered.NotifyAll();
+    }
+  }
+  lines_.erase(team);
+}
+
+}  // namespace eshuf
