@@ -71,6 +71,7 @@ To understand the design, read the first entry of each group, in this order.
 | [crowd-costs](crowd-costs.md) | What thirty teams cost beyond their bytes. |
 | [priorities-and-roles](priorities-and-roles.md) | Not in the product. A priority must give its team nothing. Monitors and administrators are teams with a role, so restores need nothing new. |
 | [one-team-and-the-others](one-team-and-the-others.md) | Five ways in which one team stalled the others. |
+| [one-count-for-a-quota](one-count-for-a-quota.md) | A count that can only allow needs no upkeep. Loads reserve in shared writes, and a refusal ends the load first. |
 
 ## Copies and healing
 
