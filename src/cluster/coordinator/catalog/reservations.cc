@@ -124,26 +124,33 @@ Task<std::optional<Settlement>> SettleByCount(MetaStore& meta, const Batch& batc
   co_return settlement;
 }
 
+// Takes the claim of a listed load, unless that is for a part which cannot be recorded.
+const Claim* TakeClaim(std::map<Load, const Claim*>& claims, Load load, const Account& account) {
+  const auto found = claims.find(load);
+  if (found == claims.end()) return nullptr;
+  if (found->second->part && !(account.Counts(load) && TakesParts(account.uploads.at(load.upload))))
+    return nullptr;
+  return claims.extract(found).mapped();
+}
+
+Demand DemandOf(const ListedLoad& entry, const Claim* claim, const Account& account) {
+  const uint64_t bytes = claim == nullptr ? entry.bytes_sent : BytesWanted(*claim, entry);
+  return {.load = entry.load,
+          .upload_created = account.uploads.at(entry.load.upload)->created(),
+          .bytes = account.Counts(entry.load) ? bytes : 0,
+          .seals = claim != nullptr && claim->part};
+}
+
 Settlement SettleByAccount(const Batch& batch, const Account& account) {
   const pb::TeamRecord& team = batch.front()->team;
   std::map<Load, const Claim*> unmatched;
   for (const std::shared_ptr<Claim>& claim : batch) unmatched[claim->load] = claim.get();
 
-  std::vector<const Claim*> claims;  // These two are by load.
+  std::vector<const Claim*> claims;  // These two are in the order of the account's loads.
   std::vector<Demand> demands;
   for (const ListedLoad& entry : account.loads) {
-    const Upload& upload = account.uploads.at(entry.load.upload);
-    const bool counts = account.Counts(entry.load);
-    const auto found = unmatched.find(entry.load);
-    const Claim* claim = found == unmatched.end() ? nullptr : found->second;
-    if (claim != nullptr && claim->part && !(counts && TakesParts(upload))) claim = nullptr;
-    if (claim != nullptr) unmatched.erase(found);
-    const uint64_t bytes = claim == nullptr ? entry.bytes_sent : BytesWanted(*claim, entry);
-    claims.push_back(claim);
-    demands.push_back({.load = entry.load,
-                       .upload_created = upload->created(),
-                       .bytes = counts ? bytes : 0,
-                       .seals = claim != nullptr && claim->part});
+    claims.push_back(TakeClaim(unmatched, entry.load, account));
+    demands.push_back(DemandOf(entry, claims.back(), account));
   }
   const uint64_t quota_bytes = team.stored_bytes_max();
   const Division division =
