@@ -217,6 +217,27 @@ def test_a_repeated_submission_or_removal_of_a_job_acts_once(start_cluster):
     assert cluster.json("jobs")["jobs"] == []
 
 
+def test_an_id_that_is_used_for_another_request_is_refused(start_cluster):
+    def send(number, method, path, body=None):
+        headers = {"Authorization": f"Bearer {cluster.token}", "Eshuf-Attempt": f"one/{number}"}
+        return cluster.request(method, path, body, headers)
+
+    cluster = start_cluster(workers=1)
+    token = cluster.json("team", "add", "vision")["token_id"]
+    cluster.run("dataset", "add", "web", "-", input=b"a\n")
+    old = cluster.shuffle("web", "--seed=0")
+    request = {"datasets": ["web"], "seed": "1"}
+    new = json.loads(send(1, "POST", "/v1/jobs?wait=60", request).body)["job"]
+    for other in (
+        send(2, "DELETE", f"/v1/jobs/{old}"),
+        send(3, "DELETE", f"/v1/teams/vision/tokens/{token}"),
+        send(4, "POST", "/v1/jobs", request | {"seed": "2"}),
+    ):
+        assert (other.status, b"another request" in other.body) == (409, True)
+    assert json.loads(send(5, "POST", "/v1/jobs", request).body)["job"] == new
+    assert [cluster.run("cat", job) for job in (old, new)] == [b"a\n"] * 2
+
+
 @pytest.mark.parametrize("attempt", ["no-number", "a/0", "a/b", "../1", "/1"])
 def test_a_malformed_attempt_is_refused(cluster, attempt):
     headers = {"Authorization": f"Bearer {cluster.token}", "Eshuf-Attempt": attempt}

@@ -1,12 +1,27 @@
 #include "cluster/coordinator/api/changes.h"
 
+#include <fmt/ranges.h>
+
 #include <nlohmann/json.hpp>
 #include <string>
 
 #include "cluster/coordinator/catalog/answers.h"
+#include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
 
 namespace eshuf {
+namespace {
+
+// Equal for the attempts of one request, which may wait for different times.
+std::string HashOfChange(const HttpRequest& request) {
+  HttpQuery query = request.query;
+  query.erase("wait");
+  const std::string text =
+      fmt::format("{} {:?} {} {}", request.method, request.path, query, request.body);
+  return Hex(Sha256(text).substr(0, 16));
+}
+
+}  // namespace
 
 std::string HashOfRequest(const ApiCall& call) {
   const HttpRequest& request = call.request;
@@ -27,15 +42,16 @@ Task<> ChangeGate::Admit(ApiCall& call) {
   if (attempt.empty() || call.caller.read_only) co_return;
   const MetaTransaction::Condition latest =
       co_await catalog.attempts.Begin(call.caller.team.name(), attempt);
-  call.caller.fence.conditions.push_back(latest);
+  AddAttempt(latest, HashOfChange(call.request), call.caller.fence);
   // An export makes no transaction that could be refused.
   if (call.request.path.ends_with("/export")) co_await catalog.attempts.RequireLatest(latest);
 }
 
 MetaTransaction WithAnswer(const ApiCall& call, const nlohmann::json& answer,
                            MetaTransaction change) {
-  if (const auto* attempt = AttemptIn(call.caller.fence))
-    change.puts.push_back({attempt->key, JsonResponse(answer).body});
+  MetaTransaction answered{.conditions = call.caller.fence.conditions};
+  AddAnswer(JsonResponse(answer).body, answered);
+  change.puts.insert(change.puts.end(), answered.puts.begin(), answered.puts.end());
   return change;
 }
 
@@ -44,7 +60,7 @@ Task<std::optional<nlohmann::json>> EarlierAnswer(MetaStore& meta, const ApiCall
   if (attempt == nullptr || attempt->revision == 0) co_return std::nullopt;
   const std::optional<MetaEntry> record = co_await meta.Get(attempt->key);
   if (!record || !IsAnswer(*record)) co_return std::nullopt;
-  co_return std::optional(nlohmann::json::parse(record->value));
+  co_return std::optional(nlohmann::json::parse(AnswerIn(*record, call.caller.fence)));
 }
 
 }  // namespace eshuf

@@ -35,6 +35,7 @@ MetaTransaction WithAnswer(const ApiCall& call, const nlohmann::json& answer,
                            MetaTransaction change);
 
 // What an earlier attempt has stored that way. If there is one, the request must not act again.
+// Throws kConflict if the client has used the attempt's ID for another request.
 Task<std::optional<nlohmann::json>> EarlierAnswer(MetaStore& meta, const ApiCall& call);
 
 }  // namespace eshuf

@@ -1,11 +1,10 @@
 // The record of a request (see attempts.h) holds the number of its latest attempt, or, once one has
-// been applied, its answer, which is a JSON object.
+// been applied, its answer. That is a JSON object, whose member `answers` is a hash of the request.
 #pragma once
 
 #include <string>
-#include <utility>
+#include <string_view>
 
-#include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/meta/meta_store.h"
 
 namespace eshuf {
@@ -13,17 +12,16 @@ namespace eshuf {
 inline bool IsAnswer(const MetaEntry& record) { return record.value.starts_with('{'); }
 
 // Null if the client does not number its attempts.
-inline const MetaTransaction::Condition* AttemptIn(const MetaTransaction& transaction) {
-  for (const MetaTransaction::Condition& condition : transaction.conditions) {
-    if (condition.key.starts_with(keys::kAttempts)) return &condition;
-  }
-  return nullptr;
-}
+const MetaTransaction::Condition* AttemptIn(const MetaTransaction& transaction);
+
+// The hash travels with the attempt in the caller's fence, as a condition that always holds.
+void AddAttempt(const MetaTransaction::Condition& attempt, std::string_view request_hash,
+                MetaTransaction& fence);
 
 // `change` applies the request, and must be the last transaction that carries the caller's fence.
-inline void AddAnswer(std::string answer, MetaTransaction& change) {
-  if (const auto* attempt = AttemptIn(change))
-    change.puts.push_back({attempt->key, std::move(answer)});
-}
+void AddAnswer(std::string_view answer, MetaTransaction& change);
+
+// The answer in the record. Throws kConflict if it is to another request than that of the fence.
+std::string AnswerIn(const MetaEntry& record, const MetaTransaction& fence);
 
 }  // namespace eshuf
