@@ -5,6 +5,7 @@ import json
 import os
 import random
 import re
+import subprocess
 
 import pytest
 
@@ -27,6 +28,23 @@ def test_a_huge_file_named_like_the_manifest_is_not_read(start_cluster, tmp_path
     (out / "_manifest.json").unlink()
     cluster.run("export", job, out)
     assert_output(out, RECORDS, 1, shard_count=1)
+
+
+@pytest.mark.parametrize("command", ["export", "shuffle"])
+def test_a_folder_with_compressed_shards_is_refused_as_it_is(start_cluster, tmp_path, command):
+    def contents():
+        return {path: path.read_bytes() for path in out.rglob("*") if path.is_file()}
+
+    cluster = start_cluster(workers=1, coordinators=1)
+    job, out = add_job(cluster, tmp_path, shards=3), tmp_path / "out"
+    shuffle = tmp_path / "a.txt", "-o", out, "--cluster", "--seed=1", "--shards=3"
+    arguments = (job, out) if command == "export" else shuffle
+    cluster.run(command, *arguments)
+    subprocess.run(["gzip", *out.glob("shard-*")], check=True)
+    before = contents()
+    assert "shard-00000.txt.gz" in cluster.fail(command, *arguments)
+    assert contents() == before
+    assert [each["job"] for each in cluster.json("jobs")["jobs"]] == [job]
 
 
 @pytest.mark.parametrize("withdrawn", ["token", "share", "job"])

@@ -27,6 +27,7 @@
 #include "records/order/job_key.h"
 #include "records/order/mixture.h"
 #include "records/output/output_reader.h"
+#include "records/output/shared_output.h"
 #include "records/s3/location.h"
 #include "runtime/base/bytes.h"
 
@@ -80,6 +81,7 @@ Folder LookAtOutput(const std::string& path, const LocalShuffleOptions& options)
         manifest.epoch == options.epoch &&
         options.shards.value_or(manifest.shards.size()) == manifest.shards.size();
     if (!may_be_ours) throw Occupied(path, "another manifest");
+    RequireNoOtherShards(path, manifest);
     return Folder::kFinished;
   }
   if (!names.contains(std::string(kNotesName))) throw Occupied(path, *names.begin());

@@ -88,6 +88,13 @@ void AbortUnfinishedUploads(const std::string& folder, const Manifest& manifest)
 
 }  // namespace
 
+void RequireNoOtherShards(const std::string& folder, const Manifest& manifest) {
+  const std::vector<std::string> own = ShardFileNames(manifest);
+  for (const std::string& name : NamesIn(folder)) {
+    if (name.starts_with("shard-") && !BelongsToShards(own, name)) throw Occupied(folder, name);
+  }
+}
+
 SharedOutput::SharedOutput(std::string folder, pb::OutputPlan plan, Manifest manifest)
     : plan_(std::move(plan)),
       manifest_(WithStoredNames(plan_, std::move(manifest))),
@@ -125,16 +132,6 @@ bool SharedOutput::IsFinished() const {
 void SharedOutput::RequireOurs() const {
   const bool claimed = claim_.Holds();
   if (!IsFinished() && !claimed) claim_.Require();
-}
-
-// In S3, a late upload of an earlier export may have left one.
-void SharedOutput::RequireNoOtherShards() const {
-  const std::vector<std::string> own = ShardFileNames(manifest_);
-  for (const std::string& name : NamesIn(folder())) {
-    if (name.starts_with("shard-") && !BelongsToShards(own, name)) {
-      throw Occupied(folder(), name);
-    }
-  }
 }
 
 // 0.2.0 named its claim by the manifest alone, so only its shards can tell a Parquet schema.
@@ -242,6 +239,7 @@ std::vector<SharedOutput::Known> SharedOutput::Survey() const {
 
 std::vector<uint64_t> SharedOutput::Look() {
   if (!has_looked_ && !IsFinished()) ClaimEmptyFolder();
+  RequireNoOtherShards(folder(), manifest_);
   has_looked_ = true;
   const std::vector<std::string> names = NamesIn(folder());
   std::vector<uint64_t> stamps(plan_.shards());
@@ -353,7 +351,8 @@ void SharedOutput::FitIndexToShards() const {
 }
 
 void SharedOutput::Finish() const {
-  RequireNoOtherShards();
+  RequireNoOtherShards(folder(),
+                       manifest_);  // In S3, an earlier export may have uploaded one late.
   bool was_finished = IsFinished();
   try {
     if (!was_finished) {

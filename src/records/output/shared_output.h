@@ -61,7 +61,6 @@ class SharedOutput {
   [[nodiscard]] bool Has(std::string_view name, std::string_view bytes) const;
   [[nodiscard]] bool IsFinished() const;
   void RequireOurs() const;
-  void RequireNoOtherShards() const;
   [[nodiscard]] Claim OldClaim() const;
   [[nodiscard]] bool WasBegunByOldRelease(const std::vector<std::string>& names) const;
   void ClaimEmptyFolder() const;
@@ -83,5 +82,9 @@ class SharedOutput {
   std::vector<uint64_t> index_offsets_;
   bool has_looked_ = false;
 };
+
+// Throws kConflict if the folder has a shard that the manifest does not list, such as one that its
+// user has compressed.
+void RequireNoOtherShards(const std::string& folder, const Manifest& manifest);
 
 }  // namespace eshuf
