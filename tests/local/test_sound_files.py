@@ -59,7 +59,17 @@ def test_tars_may_be_joined_with_empty_ones(shuffler, parts):
     assert shuffler.result["records"] == 6
 
 
-@pytest.mark.parametrize(("members", "size"), [(1, 1000), (1, 1 << 20), (2, 1 << 20)])
+@pytest.mark.parametrize(("members", "size"), [(1, 1000), (1, 10240), (2, 10240)])
 def test_gzip_may_be_padded_with_zeros(shuffler, members, size):
     packed = gzip.compress(b"".join(LINES)) * members
     shuffler.expect({"a.txt.gz": packed.ljust(size, b"\0")}, LINES * members)
+
+
+@pytest.mark.parametrize(("members", "size"), [(1, 20_000), (1, 1 << 20), (2, 1 << 20)])
+def test_gzip_with_more_zeros_than_padding_is_read_only_unchecked(eshuf, tmp_path, members, size):
+    """A download that stopped at the end of a member, in a file that had its size."""
+    path = tmp_path / "a.txt.gz"
+    path.write_bytes((gzip.compress(b"".join(LINES)) * members).ljust(size, b"\0"))
+    command = "shuffle", path, "-o", tmp_path / "out", "--seed=1"
+    assert ":unchecked" in eshuf.fail(*command)
+    assert eshuf.json(*command, "--format=lines:unchecked")["records"] == len(LINES) * members

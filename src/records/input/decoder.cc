@@ -61,12 +61,10 @@ class GzipDecoder final : public Decoder {
     offset_ += count;
   }
 
-  // A crash can leave zeros in the place of members that were appended. As gzip does, this takes
-  // zeros at the end for padding, unless the file shows that members were appended to it.
+  // A crash or a stopped download can leave zeros in the place of later members.
   void EndZeros(bool at_end) {
     const bool fills_block = offset_ % kTarBlockBytes == 0;
-    const bool is_padding =
-        at_end ? fills_block || members_ == 1 : fills_block && zeros_ < kPaddingBytesMax;
+    const bool is_padding = zeros_ < kPaddingBytesMax && (fills_block || (at_end && members_ == 1));
     if (seeks_holes_ && zeros_ > kEmptyMemberBytes && !is_padding) {
       throw Error(ErrorKind::kInvalid, "{} bytes earlier: {}", zeros_, kHole);
     }
