@@ -262,6 +262,21 @@ std::optional<RangeIndex> FindRangeIndex(const Notes& notes, int64_t rows) {
   return std::nullopt;
 }
 
+std::string FindAbsentColumn(const Notes& notes, const pb::ParquetField& row) {
+  const Json pandas = NoteOf(notes, kPandasKey);
+  for (const Json& column : At(pandas, "columns")) {
+    const Json& name = At(column, "field_name");
+    if (!name.is_string() || name == kPandasRowNumbers) continue;
+    if (FindChild(row, name.get<std::string>()) == nullptr) return name;
+  }
+  const Json features = FeaturesIn(NoteOf(notes, kHuggingFaceKey));
+  if (!features.is_object()) return "";
+  for (const auto& [name, feature] : features.items()) {
+    if (FindChild(row, name) == nullptr) return name;
+  }
+  return "";
+}
+
 void AddMeanings(const Notes& notes, pb::ParquetField& row) {
   const nlohmann::json features = FeaturesIn(NoteOf(notes, kHuggingFaceKey));
   const Json geo = NoteOf(notes, kGeoKey);

@@ -31,6 +31,10 @@ struct RangeIndex {
 // None unless it has a name and fits the rows. Without a name, it only counts them.
 std::optional<RangeIndex> FindRangeIndex(const Notes& notes, int64_t rows);
 
+// A column that the notes of pandas or Hugging Face list, and the row lacks. Empty if there is
+// none.
+std::string FindAbsentColumn(const Notes& notes, const pb::ParquetField& row);
+
 // Adds to the columns what the notes say about them: class names, systems of coordinates, and
 // pandas' integers with nulls.
 void AddMeanings(const Notes& notes, pb::ParquetField& row);

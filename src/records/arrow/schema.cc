@@ -194,9 +194,9 @@ void KeepColumns(std::span<const std::string> names, pb::ParquetSchema& schema) 
   }
 }
 
-pb::ParquetSchema SchemaOf(ParquetFile& file, std::span<const std::string> folder_keys,
+pb::ParquetSchema SchemaOf(ParquetFile& file, const FileSchema& own,
+                           std::span<const std::string> folder_keys,
                            std::span<const std::string> columns) {
-  const FileSchema own(file.footer().metadata);
   pb::ParquetSchema schema;
   schema.set_no_rows(file.footer().rows_before.back() == 0);
   *schema.mutable_row() = ColumnsOf(own, folder_keys);
@@ -292,11 +292,16 @@ void RequireArrow() {}
 
 pb::ParquetSchema ReadParquetSchema(const pb::InputFile& file,
                                     std::span<const std::string> folder_keys,
-                                    std::span<const std::string> columns, uint64_t* last_joint) {
+                                    std::span<const std::string> columns,
+                                    FooterFindings* findings) {
   ParquetFile opened(file);
   try {
-    if (last_joint != nullptr) *last_joint = opened.FindLastJoint();
-    return SchemaOf(opened, folder_keys, columns);
+    if (findings != nullptr) findings->last_joint = opened.FindLastJoint();
+    const FileSchema own(opened.footer().metadata);
+    pb::ParquetSchema schema = SchemaOf(opened, own, folder_keys, columns);
+    if (findings != nullptr && columns.empty() && !schema.no_rows())
+      findings->absent_column = FindAbsentColumn(own.notes(), schema.row());
+    return schema;
   } catch (const Error&) {
     throw;
   } catch (const std::exception& error) {

@@ -115,8 +115,9 @@ bool IsPlainlyAbsolute(std::string_view path);
 std::string FullPath(std::string_view path);
 
 // Whether a file or folder of this name is left out when the folder that holds it is an input.
+// As for Spark, `_source=web` is a partition.
 inline bool IsHiddenName(std::string_view name) {
-  return name.starts_with('.') || name.starts_with('_');
+  return name.starts_with('.') || (name.starts_with('_') && name.find('=') == std::string::npos);
 }
 
 // Ends the name of a hidden file that a FileWriter leaves behind if its process is killed.

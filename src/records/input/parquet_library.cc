@@ -8,7 +8,7 @@ void RequireArrow() { throw ArrowNeeded(); }
 pb::ParquetSchema ReadParquetSchema(const pb::InputFile& /*file*/,
                                     std::span<const std::string> /*folder_keys*/,
                                     std::span<const std::string> /*columns*/,
-                                    uint64_t* /*last_joint*/) {
+                                    FooterFindings* /*findings*/) {
   throw ArrowNeeded();
 }
 

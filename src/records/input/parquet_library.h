@@ -27,13 +27,18 @@ class ArrowNeeded : public Error {
 // A command calls this before it does anything that must not be done twice.
 void RequireArrow();
 
+// What a footer shows beside the schema.
+struct FooterFindings {
+  uint64_t last_joint = 0;    // If several files were joined into this one, where the last begins.
+  std::string absent_column;  // Its writer's metadata lists it, but neither file nor folder has it.
+};
+
 // Each of `folder_keys` that the file lacks becomes a column. If there are `columns`, only those
-// are kept, in their order. If several files were joined into this one, `last_joint` is set to
-// where the last begins.
+// are kept, in their order.
 pb::ParquetSchema ReadParquetSchema(const pb::InputFile& file,
                                     std::span<const std::string> folder_keys,
                                     std::span<const std::string> columns,
-                                    uint64_t* last_joint = nullptr);
+                                    FooterFindings* findings = nullptr);
 
 // Puts the one file that shards are modelled on in the place of the schema's files.
 void SettleSchema(pb::ParquetSchema& schema);

@@ -100,20 +100,18 @@ void ForgetZones(pb::ParquetField& field) {
 
 pb::ParquetSchema SchemaOfAll(std::span<const pb::InputFile> files, const Roots& roots,
                               std::span<const std::string> columns, size_t at_once,
-                              std::optional<Evidence::JoinedFile>& joined_file) {
+                              std::span<FooterFindings> footers) {
   pb::ParquetSchema joined;
   joined.set_no_rows(true);
   std::string first;
   while (!files.empty()) {
     std::vector<pb::ParquetSchema> schemas(std::min(files.size(), kSchemasAtOnce));
-    std::vector<uint64_t> joints(schemas.size());
     InParallel(schemas.size(), std::min(at_once, RequestsAtOnce(files.front().path())),
                [&](size_t i) {
                  schemas[i] = ReadParquetSchema(
-                     files[i], FolderKeys(files[i].path(), roots, columns), columns, &joints[i]);
+                     files[i], FolderKeys(files[i].path(), roots, columns), columns, &footers[i]);
                });
     for (size_t i = 0; i < schemas.size(); ++i) {
-      if (joints[i] > 0 && !joined_file) joined_file = {files[i].path(), joints[i]};
       if (joined.no_rows()) first = files[i].path();
       if (files[i].accepted() && !joined.no_rows()) ForgetZones(*schemas[i].mutable_row());
       try {
@@ -125,6 +123,7 @@ pb::ParquetSchema SchemaOfAll(std::span<const pb::InputFile> files, const Roots&
       }
     }
     files = files.subspan(schemas.size());
+    footers = footers.subspan(schemas.size());
   }
   SettleSchema(joined);
   return joined;
@@ -151,8 +150,10 @@ void SettleParquet(std::span<const std::string> paths, std::string_view format_n
   inputs.format = ParseFormatName(kParquetName);
   Inspect(Stage::kFormatKnown, options.rules, evidence, inputs);
   const size_t at_once = options.footers_at_once(inputs.files);
-  inputs.format.set_header(ParquetHeaderOf(
-      SchemaOfAll(inputs.files, Roots(paths), options.columns, at_once, evidence.joined_parquet)));
+  std::vector<FooterFindings> footers(inputs.files.size());
+  evidence.footers = footers;
+  inputs.format.set_header(
+      ParquetHeaderOf(SchemaOfAll(inputs.files, Roots(paths), options.columns, at_once, footers)));
   Inspect(Stage::kFootersRead, options.rules, evidence, inputs);
 }
 

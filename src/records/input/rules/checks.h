@@ -39,6 +39,8 @@ void CheckOnePartitioning(const Evidence& evidence);
 void CheckPartitionsOfText(const Evidence& evidence);
 void CheckPartitionsOfPart(const Evidence& evidence);
 void CheckPartitionsAboveParquet(const Evidence& evidence);
+void CheckBarePartitions(const Evidence& evidence);
+void CheckDoubledPartitions(const Evidence& evidence);
 // For the user, on each column of text that only a folder's name holds.
 std::vector<std::string> PartitionNotes(std::span<const std::string> paths, const Inputs& inputs);
 

@@ -2,12 +2,12 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 
 #include "records/input/input.h"
+#include "records/input/parquet_library.h"
 #include "runtime/base/error.h"
 
 namespace eshuf {
@@ -24,17 +24,12 @@ enum class Stage : uint8_t {
 
 // What a rule may look at. Nothing in it tells a shell's glob from names that were typed.
 struct Evidence {
-  struct JoinedFile {
-    std::string path;
-    uint64_t last_offset = 0;  // Where the last of the files within it begins.
-  };
-
   std::span<const std::string> paths;  // As they were given.
   std::string_view format_name;        // --format, or empty.
   std::span<const std::string> columns;
   const Inputs* inputs = nullptr;
   std::span<const pb::InputFile* const> files{};  // All, or for a rule about sets those of one.
-  std::optional<JoinedFile> joined_parquet{};
+  std::span<const FooterFindings> footers{};      // Of Parquet: one for each of the inputs' files.
 };
 
 // A rule's check throws this, with the cause and the way out. The rule's name is added to it.

@@ -210,6 +210,47 @@ void CheckPartitionsAboveParquet(const Evidence& evidence) {
   }
 }
 
+// Arrow's writer of datasets names a folder by the value alone, as `pos/`, and its files `part-N`.
+// The metadata also keeps a column that was simply dropped, so the folders must look like that.
+void CheckBarePartitions(const Evidence& evidence) {
+  const Roots roots(evidence.paths);
+  std::map<std::string_view, std::string_view> first_files;  // By the absent column.
+  for (size_t index = 0; const FooterFindings& footer : evidence.footers) {
+    const std::string& path = evidence.inputs->files[index++].path();
+    const std::string_view folder = FolderOf(path);
+    if (footer.absent_column.empty() || PartitionOf(folder) || IsSplitName(FolderName(folder)))
+      continue;
+    if (roots.Of(path) == folder && !LastComponent(path).starts_with("part-")) continue;
+    const std::string_view first =
+        first_files.try_emplace(footer.absent_column, path).first->second;
+    if (FolderOf(first) == folder) continue;
+    throw BrokenRule(
+        "{}: its metadata lists the column `{}`, which seems to be only in the names of "
+        "partitions, "
+        "such as {}/ and {}/, so the shuffled records would lose it. Write the table with "
+        "partitioning_flavor=\"hive\", or without partitions",
+        path, footer.absent_column, FolderName(FolderOf(first)), FolderName(folder));
+  }
+}
+
+// Hive writes the keys of folders in lower case, whatever the column is called. For Arrow, names
+// that differ in case are two columns.
+void CheckDoubledPartitions(const Evidence& evidence) {
+  if (!evidence.columns.empty()) return;
+  const pb::ParquetField row = ParseParquetHeader(evidence.inputs->format.header()).row();
+  const std::string& path = evidence.inputs->files.front().path();
+  for (const pb::ParquetField& partition : row.children()) {
+    if (!FindPartition(path, partition.name())) continue;
+    for (const pb::ParquetField& other : row.children()) {
+      if (&other == &partition || !boost::iequals(other.name(), partition.name())) continue;
+      throw BrokenRule(
+          "{}: the partition `{}` seems to repeat the column `{}`, so the shuffled records would "
+          "have it twice. Name the columns to keep with --columns",
+          path, partition.name(), other.name());
+    }
+  }
+}
+
 std::vector<std::string> PartitionNotes(std::span<const std::string> paths, const Inputs& inputs) {
   std::vector<std::string> notes;
   for (const auto& [key, column] : LostColumns(paths, inputs)) {

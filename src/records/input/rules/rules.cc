@@ -54,6 +54,9 @@ constexpr std::array kRules = std::to_array<Rule>({
     {"joined-parquet", Stage::kFootersRead, Scope::kAll, CheckJoinedParquet, "If it is one file"},
     {"lost-partitions", Stage::kFootersRead, Scope::kAll, CheckPartitionsAboveParquet,
      "To go without it"},
+    {"lost-partitions", Stage::kFootersRead, Scope::kAll, CheckBarePartitions, "To go without it"},
+    {"doubled-partitions", Stage::kFootersRead, Scope::kAll, CheckDoubledPartitions,
+     "To have both"},
     {"lost-partitions", Stage::kPartListed, Scope::kAll, CheckPartitionsOfPart, "To go without it"},
 });
 

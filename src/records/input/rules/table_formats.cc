@@ -88,12 +88,14 @@ void CheckLance(const Evidence& evidence) {
 }
 
 void CheckJoinedParquet(const Evidence& evidence) {
-  if (!evidence.joined_parquet) return;
+  const auto joined = std::ranges::find_if(
+      evidence.footers, [](const FooterFindings& footer) { return footer.last_joint > 0; });
+  if (joined == evidence.footers.end()) return;
   throw BrokenRule(
       "{}: several Parquet files were joined or appended here, and the footer describes only the "
       "last, which begins at byte {}. The other rows would be lost. Give each batch a file of its "
       "own, or cut this one where each `PAR1PAR1` has its middle",
-      evidence.joined_parquet->path, evidence.joined_parquet->last_offset);
+      evidence.inputs->files[joined - evidence.footers.begin()].path(), joined->last_joint);
 }
 
 }  // namespace eshuf
