@@ -76,6 +76,7 @@ nlohmann::json Describe(const Record& job) {
   if (job.state() == Record::FAILED) json["error"] = job.error();
   if (job.expires() != 0) json["expires"] = job.expires();
   if (job.keep_last() != 0) json["keep_last"] = job.keep_last();
+  if (job.keep_last() != 0 && job.input() != 0) json["input"] = IdText(job.input());
   if (!job.run().empty()) json["run"] = job.run();
   return json;
 }

@@ -56,6 +56,7 @@ pb::JobRecord ReadOptions(const nlohmann::json& body) {
       NumberField(body, "expire_after_seconds", 1, kExpirySecondsMax).value_or(0));
   job.set_keep_last(NumberField(body, "keep_last", 1, kKeepLastMax).value_or(0));
   job.set_run(RunField(body).value_or(""));
+  for (const uint64_t input : ContinuesField(body)) job.add_continues(input);
   job.set_no_spare(FlagField(body, "spare") == false);
   job.set_for_export(FlagField(body, "for_export") == true);
   MakeJobKey(job.seed(), job.epoch());  // Checks the seed.
@@ -141,13 +142,13 @@ Draft ReadFields(const Principal& caller, const nlohmann::json& body, const MixR
 
 Draft ReadBody(const Principal& caller, const nlohmann::json& body) {
   CheckFields(body,
-              {"datasets",   "seed",    "epoch",         "shards",         "expire_after_seconds",
+              {"datasets",   "seed",     "epoch",         "shards",         "expire_after_seconds",
                "keep_last",  //
-               "spare",      "repeat",  "weights",       "size",           "records",
-               "max_repeat", "holdout", "holdout_by",    "only_holdout",   "consumed",
-               "dry_run",    "exclude", "exclude_parts", "exclude_hashes", "after",
-               "recipe",     "matches", "run",           "new_sources",    "several_sets",
-               "for_export"});
+               "spare",      "repeat",   "weights",       "size",           "records",
+               "max_repeat", "holdout",  "holdout_by",    "only_holdout",   "consumed",
+               "dry_run",    "exclude",  "exclude_parts", "exclude_hashes", "after",
+               "recipe",     "matches",  "run",           "new_sources",    "several_sets",
+               "for_export", "continues"});
   const MixRequest mix = ReadMixFields(body);
   if (mix.recipe) return ReadFields(caller, WithFieldsOf(*mix.recipe, body), mix);
   return ReadFields(caller, body, mix);
@@ -242,6 +243,12 @@ JobRequest Completed(Draft draft) {
     mix.mutable_sources(index++)->set_fingerprint(found != 0 ? found
                                                              : dataset->contents().fingerprint());
   }
+  std::vector<uint64_t> digests;
+  for (const StoredDataset& dataset : draft.inputs) {
+    const uint64_t digest = dataset->contents().fingerprint();
+    digests.push_back(digest != 0 ? digest : dataset->id());  // Early releases stored no digest.
+  }
+  job.set_input(InputOf(digests, mix));
   if (draft.consumed) draft.consumed->Add(mix);
   if (IsWorthKeeping(mix)) *job.mutable_mix() = mix;
   for (size_t index = 0; index < draft.inputs.size(); ++index) {

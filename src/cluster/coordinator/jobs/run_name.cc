@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "cluster/coordinator/catalog/jobs.h"
+#include "cluster/coordinator/http/fields.h"
+#include "cluster/protocol/ids.h"
 #include "records/order/mix_json.h"
 #include "records/order/mixture.h"
 #include "runtime/base/bytes.h"
@@ -16,6 +18,7 @@ namespace eshuf {
 namespace {
 
 constexpr size_t kRunBytesMax = 200;
+constexpr size_t kContinuedMax = 1000;
 
 // A recipe that takes each source once stands for a request without repeats.
 std::vector<std::string> RepeatsIn(const Recipe& recipe) {
@@ -39,6 +42,27 @@ std::optional<std::string> RunField(const nlohmann::json& body) {
                 kRunBytesMax);
   }
   return name;
+}
+
+std::vector<uint64_t> ContinuesField(const nlohmann::json& body) {
+  std::vector<uint64_t> inputs;
+  for (const std::string& text :
+       TextsField(body, "continues").value_or(std::vector<std::string>())) {
+    inputs.push_back(ParseId(text).value_or(0));
+    if (inputs.back() == 0 || inputs.size() > kContinuedMax) {
+      throw Error(ErrorKind::kInvalid, "continues must list the `input` of up to {} jobs",
+                  kContinuedMax);
+    }
+  }
+  return inputs;
+}
+
+uint64_t InputOf(std::span<const uint64_t> digests, const pb::Mixture& mix) {
+  std::string text;
+  for (int index = 0; const uint64_t digest : digests) {
+    text += fmt::format("{}-{}\n", IdText(digest), Hex(mix.sources(index++).excluded().sha256()));
+  }
+  return LoadAs<uint64_t>(Sha256(text).data()) | 1;
 }
 
 std::string SourcesAsWritten(std::span<const std::string> names, const MixRequest& request) {

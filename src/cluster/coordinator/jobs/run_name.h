@@ -6,6 +6,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "records/order/mix_request.h"
 
@@ -13,6 +14,13 @@ namespace eshuf {
 
 // The field `run` of a request. Throws kInvalid.
 std::optional<std::string> RunField(const nlohmann::json& body);
+
+// The field `continues` of a request: values of InputOf, in hex. Throws kInvalid.
+std::vector<uint64_t> ContinuesField(const nlohmann::json& body);
+
+// A hash of the records that a job draws from: its datasets' digests, and its exclusions. Stored
+// jobs have it, so it must never change.
+uint64_t InputOf(std::span<const uint64_t> digests, const pb::Mixture& mix);
 
 // The datasets or patterns of a request, and how much of each it asks for, as they were written.
 std::string SourcesAsWritten(std::span<const std::string> names, const MixRequest& request);
