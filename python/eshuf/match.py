@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import Any, TypeAlias
 
 from eshuf.errors import RefusedError
-from eshuf.world import place_in_process_group, store_of_ranks
+from eshuf.train.agreement import first_answer
 
 Fields: TypeAlias = dict[str, Any]
 
@@ -14,7 +14,8 @@ Fields: TypeAlias = dict[str, Any]
 # their names, the `fields` that replace its patterns and amounts, and the default `name` of its run
 # from before that. With `mixture`, it has the names for each of the `patterns` in place of those
 # fields. From `epochs`, it also has the `noted` digests of datasets that it does not depend on yet,
-# and the digests of those that the run has `partly_used`. It is plain JSON.
+# the digests of those that the run has `partly_used`, the number of its `epoch`, what it has
+# `taken` of each dataset (see client/takings.py), and any `mixtures` so far. It is plain JSON.
 Match: TypeAlias = dict[str, Any]
 
 AMOUNTS = {"weights", "size", "records", "max_repeat"}  # These come down to repeats.
@@ -64,20 +65,19 @@ def require_same_records(digests: dict[str, str], preview: Fields) -> None:
 
 
 def agreed(key: str, found: Any) -> Any:  # noqa: ANN401
-    """Under torch.distributed, what the first rank has found.
+    """Under torch.distributed, what the first rank has found at its equally late call.
 
     The ranks' store keeps it, so no rank waits for another, and not all need to call.
     """
-    if not place_in_process_group():
-        return found
-    return json.loads(store_of_ranks().compare_set(f"eshuf/{key}", "", json.dumps(found)))
+    return json.loads(first_answer(key, json.dumps(found)))
 
 
 def has_pattern(fields: Fields) -> bool:
     return any(map(is_pattern, fields["datasets"]))
 
 
-def find_match(fields: Fields, post: Callable[[Fields], Fields]) -> Match:
+def find_match(fields: Fields, post: Callable[[Fields], Fields], first: int | None = None) -> Match:
+    """`first` is the number of a series' first epoch."""
     preview = post(fields | {"dry_run": True})
     found = {"datasets": preview["datasets"], "repeat": [s["repeat"] for s in preview["sources"]]}
     if fields.get("consumed"):
@@ -91,7 +91,7 @@ def find_match(fields: Fields, post: Callable[[Fields], Fields]) -> Match:
         match["name"] = preview["run"]
     if not has_pattern(fields):
         match["patterns"] = {}
-    return dict(agreed(match["request"], match))
+    return dict(agreed(f"{match['request']} {first}", match))
 
 
 def plain_match(fields: Fields) -> Match:
@@ -113,8 +113,13 @@ def is_of_names(match: Match) -> bool:
     return match.get("patterns") == {}
 
 
-def require_own(match: Match, *own: Match) -> None:
-    if not any(are_of_one_run(match, each) for each in own):
+def is_own(match: Match, fields: Fields) -> bool:
+    earlier = {"request": request_key(fields, _KEEPING)}  # As 0.3.0 saved it.
+    return are_of_one_run(match, keys_of(fields)) or are_of_one_run(match, earlier)
+
+
+def require_own(fits: bool) -> None:
+    if not fits:
         raise ValueError("the match is that of a run with other datasets, amounts or seed")
 
 
@@ -122,7 +127,6 @@ def pinned(fields: Fields, match: Match | None) -> Fields:
     """A request for the same job, which stays so if a pattern comes to match more."""
     if match is None:
         return fields
-    earlier = {"request": request_key(fields, _KEEPING)}  # As 0.3.0 saved it.
-    require_own(match, keys_of(fields), earlier)
+    require_own(is_own(match, fields))
     kept = {name: fields[name] for name in fields.keys() - AMOUNTS}
     return kept | dict(match["fields"]) | {"run": fields.get("run") or match.get("name")}

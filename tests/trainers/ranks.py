@@ -204,6 +204,30 @@ def matched_before_the_group(join, rank, name, binary):
     return in_turn(lambda: read(EpochDataset(epoch, 10, tail="short")))
 
 
+def matched_in_rounds(join, rank, name, binary, numbers):
+    """Each rank adds a dataset as soon as it has matched."""
+
+    def add(suffix):
+        command = [binary, "dataset", "add", f"{name}-{suffix}", "-"]
+        subprocess.run(command, input=suffix.encode(), check=True, stdout=subprocess.DEVNULL)
+
+    def lengths():
+        client, options = eshuf.Client(), {"seed": 1, "several_sets": True}
+        found = [
+            client.submit(f"{name}-*", epoch=number, **options).wait(),
+            *client.epochs(f"{name}-*", [number], **options),
+            *client.epochs(f"{name}-*", [number], mixture=lambda _: {}, **options),
+        ]
+        add(f"{rank}-{len(rounds)}")
+        return [*map(len, found)]
+
+    join()
+    rounds = []
+    for number in numbers:  # noqa: B007
+        rounds.append(in_turn(lengths))
+    return rounds
+
+
 def main(program, port, rank, ranks, run, arguments):
     def join():
         """As under torchrun, the store outlasts the run. Only gloo's keys are the run's own."""

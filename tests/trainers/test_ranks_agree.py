@@ -248,6 +248,13 @@ def test_ranks_that_match_a_pattern_at_different_times_are_refused(store, cluste
     assert "in batches of 10, and rank 1 has epoch 0 of the seed '1' (101 records)" in second
 
 
+def test_ranks_match_a_pattern_anew_and_alike_at_each_call(store, cluster, name):
+    cluster.run("dataset", "add", f"{name}-first", "-", input=b"first\n")
+    arguments = {"name": name, "binary": cluster.binary, "numbers": [0, 0, 1]}
+    with started(store, "matched_in_rounds", 2, cluster.environment, **arguments) as ranks:
+        assert outcomes(ranks) == [[[1] * 3, [3] * 3, [5] * 3]] * 2
+
+
 def test_ranks_without_a_process_group_need_one_match_for_a_pattern(cluster, name):
     def slices(**options):
         [epoch] = Client(cluster.url, cluster.token).epochs(f"{name}-*", [0], seed=1, **options)

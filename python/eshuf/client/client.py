@@ -15,7 +15,7 @@ from eshuf.arguments import in_order, seed_text, whole_number
 from eshuf.client.phases import Mixtures, PhasedSeries
 from eshuf.client.series import Series
 from eshuf.client.submitting import Excluded, Recipe, as_json, post_job
-from eshuf.errors import EshufError, NotFoundError, QuotaError, RefusedError
+from eshuf.errors import NotFoundError, QuotaError, RefusedError
 from eshuf.match import Fields, Match, find_match, has_pattern, pinned, require_same_records
 from eshuf.net.api import Api, Patience
 from eshuf.newer_typing import Unpack
@@ -215,7 +215,8 @@ class Client:
         another of the same name.
 
         `mixture` gives the `Mixture` of each epoch from 0 on, as a list or as a function of the
-        epoch's number. Each epoch then goes on in each source where those before it ended.
+        epoch's number. Each epoch then goes on in each source where those before it ended. An
+        entry counts as it is when its epoch is due, and a `match` keeps those of the run's past.
         """
         if options.get("keep_last", 2) < 2:
             raise ValueError("keep_last must be 2 or more, or the epoch in use would be removed")
@@ -232,8 +233,8 @@ class Client:
             job, epoch = self._open_in_series(series, number)
             self._remove_all(series.replaced_by(number))  # The next may need their room at once.
             if (number := next(upcoming, None)) is not None:
-                # It is asked for again when it is needed.
-                with contextlib.suppress(EshufError, ValueError):
+                # It is asked for again when it is due. Until then, `mixture` may have no answer.
+                with contextlib.suppress(Exception):
                     # If the last epoch was shuffled again, it counts as later than this one, which
                     # the next would then push out, and so on for ever.
                     if not ("keep_last" in options and last and last._is_removed()):
@@ -245,7 +246,10 @@ class Client:
         """The job may expire at any time, or another run with the same name may push it out."""
         reopen = partial(self._open_with_match, series, number)
         match, is_new = series.match_of(number)
-        origin = Origin(series.names, match, is_new, reopen) if match else None
+        growth = partial(series.growth, number)
+        origin = (
+            Origin(series.names, match, is_new, reopen, series.given, growth) if match else None
+        )
         while True:
             job = Job(self._api, self._submit_within_quota(series, number), origin)
             with contextlib.suppress(NotFoundError):
@@ -253,7 +257,7 @@ class Client:
                 return job, job._open(partial(self._reshuffle, series, number))
 
     def _open_with_match(self, series: Series, number: int, match: Match) -> Epoch:
-        series.pin(match)
+        series.resume(match, number)
         return self._open_in_series(series, number)[1]
 
     def _reshuffle(self, series: Series, number: int, digest: str) -> str:

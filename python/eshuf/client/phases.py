@@ -1,6 +1,7 @@
 """The requests of a run in which each epoch has a mixture of its own."""
 
 import contextlib
+import json
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple, TypeAlias, TypedDict
 
@@ -52,7 +53,9 @@ _BEFORE_THE_FIRST = _Plan({}, {"consumed_after": {}}, {"patterns": {}, "digests"
 class PhasedSeries(Series):
     """An epoch's request depends on no job, so all ranks and any resumed run agree.
 
-    The cluster's dry run of each epoch says where the next one starts.
+    The cluster's dry run of each epoch says where the next one starts. An epoch is planned and
+    shuffled ahead on a guess, and its mixture is asked for again when it is due. A match keeps the
+    mixtures of the epochs that have been due, each under the number of the first that has it.
     """
 
     _changes_mixture = True
@@ -68,10 +71,12 @@ class PhasedSeries(Series):
         self._mixtures = mixtures
         self._phases: list[Fields] = []  # For the epochs from 0 on. So is the next.
         self._plans: list[_Plan] = []
+        self._settled = 0  # Later phases are guesses.
+        self._sizes: dict[str, Fields] = {}  # The dry runs for `growth`, by their mixtures.
         self._given: dict[str, list[str]] = {}  # By pattern. So is the next.
         self._found: dict[str, list[str]] = {}
         self._awaited: set[str] = set()  # Excluded names that a later epoch has.
-        self._must_have_matched = match is not None
+        self._must_have_matched = False
         super().__init__(post, fields, match, first)
 
     def __getstate__(self) -> Fields:
@@ -79,27 +84,55 @@ class PhasedSeries(Series):
         return self.__dict__ | {"_mixtures": self._phases.__getitem__}
 
     @property
-    def _key(self) -> str:
+    def _stage(self) -> str:
         return request_key(self._request | {"mixture": True})
 
     def _fits(self, match: Match) -> bool:
-        return bool(match["request"] == self._key)
+        return bool(match["request"] == self._stage)
 
     def _begin(self, match: Match | None) -> None:
         self._fields = self._request
         if match:
             self.pin(match)
+            self._must_have_matched = True
 
     def _check_continued(self) -> None:
         """The mixtures say what it goes on in, so `_plan_next` checks that."""
 
     def pin(self, match: Match) -> None:
-        require_own(match, {"request": self._key})
-        self._given, self._plans = match["patterns"], []
+        require_own(self._fits(match))
+        self._given, self._plans, self._phases = match["patterns"], [], []
         self._recall(match)
+        last = match.get("epoch", -1)  # Earlier releases saved no mixtures.
+        for number in range(last + 1 if last <= self._first else self._first):
+            self._phases.append(match["mixtures"].get(str(number), (self._phases or [{}])[-1]))
+        self._settled = len(self._phases)
+
+    def _settle(self, number: int) -> None:
+        """Drops the guesses from the first one on that is not its epoch's mixture any more."""
+        for each in range(self._settled, min(number + 1, len(self._phases))):
+            if (phase := self._ask(each)) != self._phases[each]:
+                self._phases[each:], self._plans[each:] = [phase], []
+                break
+
+    def growth(self, number: int, later: int, unit: str) -> float:
+        with contextlib.suppress(Exception):  # Its mixture or its datasets may not exist yet.
+            if (phase := self._ask(later)) != self._phases[number]:
+                return self._size_of(phase, unit) / self._size_of(self._phases[number], unit)
+        return 1
+
+    def _size_of(self, phase: Fields, unit: str) -> float:
+        """It matches no pattern for the run, and notes no dataset."""
+        if (key := json.dumps(phase)) not in self._sizes:
+            request = self._fields | phase | {"new_sources": None, "keep_last": None}
+            known = {"matches": self._found | self._given, "dry_run": True}
+            self._sizes[key] = self._post(request | known)
+        return float(self._sizes[key][unit])
 
     def _matched(self, number: int) -> tuple[Match, bool]:
+        self._settle(number)
         match = self._plan_of(number).match
+        self._settled = max(self._settled, number + 1)
         if self._holds_out_by_place():
             for name in self._foreseen_names():
                 self._note(name)
@@ -127,8 +160,9 @@ class PhasedSeries(Series):
     def _preview(self, number: int) -> Fields:
         return self._plan_of(number).preview
 
-    def _note_datasets(self, number: int) -> None:
-        self._excluded_by_digest(self._plan_of(number))
+    def _note_datasets(self, number: int) -> Fields:
+        self._excluded_by_digest(plan := self._plan_of(number))
+        return plan.preview
 
     def _fields_for(self, number: int) -> Fields:
         plan = self._plan_of(number)
@@ -137,7 +171,7 @@ class PhasedSeries(Series):
 
     def _run_name(self) -> str:
         """By default it follows from the first mixture alone, since more may be added."""
-        key = request_key({"request": self._key, "first": request_key(self._phase(0))})
+        key = request_key({"request": self._stage, "first": request_key(self._phase(0))})
         return str(self._fields.get("run") or f"auto:{key[:16]}")
 
     def _plan_of(self, number: int) -> _Plan:
@@ -149,7 +183,8 @@ class PhasedSeries(Series):
     def _plan_next(self, *, is_past: bool) -> _Plan:
         last = self._plans[-1] if self._plans else _BEFORE_THE_FIRST
         consumed = last.preview["consumed_after"]
-        fields = self._fields | self._phase(len(self._plans)) | {"consumed": consumed}
+        phase = self._phase(number := len(self._plans))
+        fields = self._fields | phase | {"consumed": consumed}
         has_new_sources = fields.pop("new_sources", False)
         patterns = list(filter(is_pattern, fields["datasets"]))
         if is_past and self._must_have_matched and not self._given.keys() >= set(patterns):
@@ -157,7 +192,7 @@ class PhasedSeries(Series):
                 f"the match does not say what the patterns of epoch {len(self._plans)} stood for. "
                 "Give that of the last epoch that the run has read"
             )
-        if matches := {pattern: self._names_for(pattern) for pattern in patterns}:
+        if matches := {pattern: self._names_for(pattern, is_past=is_past) for pattern in patterns}:
             fields["matches"] = matches
         preview = self._post_checked(fields | {"keep_last": None, "dry_run": True})
         if is_past:  # An earlier stage may have read it, and later epochs go on after that.
@@ -167,8 +202,10 @@ class PhasedSeries(Series):
         parts = partly_taken(preview)
         self._require_unchanged((name for name in parts if parts[name] not in consumed), preview)
         partly_used = {*last.match.get("partly_used", ()), *parts.values()}
+        is_new = not number or phase != self._phases[number - 1]
         match = {
-            "request": self._key,
+            "mixtures": last.match.get("mixtures", {}) | ({str(number): phase} if is_new else {}),
+            "request": self._stage,
             "patterns": last.match["patterns"] | matches,
             "digests": last.match["digests"] | digests_in(preview),
             "partly_used": sorted(partly_used),
@@ -193,22 +230,26 @@ class PhasedSeries(Series):
 
     def _phase(self, number: int) -> Fields:
         if number == len(self._phases):
-            try:
-                mixture = self._mixture_of(number)
-            except LookupError as error:
-                raise ValueError(
-                    f"`mixture` has none for epoch {number}. It needs one for each epoch from 0 "
-                    "on, also in a resumed run"
-                ) from error
-            self._phases.append(_checked(mixture))
+            self._phases.append(self._ask(number))
         return self._phases[number]
 
-    def _names_for(self, pattern: str) -> list[str]:
+    def _ask(self, number: int) -> Fields:
+        try:
+            mixture = self._mixture_of(number)
+        except LookupError as error:
+            raise ValueError(
+                f"`mixture` has none for epoch {number}. It needs one for each epoch from 0 on"
+            ) from error
+        return _checked(mixture)
+
+    def _names_for(self, pattern: str, *, is_past: bool) -> list[str]:
+        """In the past, it stood for those of an earlier stage's datasets that it matches."""
         if pattern in self._given:
             return list(self._given[pattern])
         if pattern not in self._found:
             names = self._post(_preview_of(pattern))["datasets"]
-            self._found[pattern] = agreed(f"{self._key}/{pattern}", names)
+            names = [name for name in names if is_past and name in self._noted] or names
+            self._found[pattern] = agreed(f"{self._stage} {self._first} {pattern}", names)
         return self._found[pattern]
 
     def _excluded_from(self, plan: _Plan) -> dict[str, list[int]]:

@@ -1,17 +1,20 @@
 """The requests for the epochs of one training run."""
 
+import fnmatch
 from collections.abc import Callable, Iterable
 
+from eshuf.client.takings import Takings
 from eshuf.errors import RefusedError
 from eshuf.match import (
     AMOUNTS,
     Fields,
     Match,
-    are_of_one_run,
     digests_in,
     find_match,
     has_pattern,
     is_of_names,
+    is_own,
+    is_pattern,
     keys_of,
     partly_taken,
     pinned,
@@ -41,7 +44,7 @@ class Series:
                 "with `consumed`, `after` or `recipe`, every epoch would start at the same place. "
                 "Give `mixture` instead, or call `submit` for each epoch"
             )
-        self._post = post
+        self._post, self._first, self.given = post, first, match
         self._begins_run = first == 0 and not match
         self._request = fields | {"exclude": None} if self._changes_mixture else fields
         self._excluded: dict[str, list[int]] = fields.get("exclude") or {}
@@ -50,14 +53,30 @@ class Series:
         self._digests: dict[str, str] = {}  # Of the datasets that must stay as they are.
         self._noted: dict[str, str] = {}  # Of those that the run has seen before this process.
         self._partly_used: set[str] = set()  # Digests, from every match that it was given.
-        # A bookmark also gives its match to a run's next stage, which has other amounts.
-        if match and is_of_names(match) and not self._fits(match):
-            noted = match.get("noted", {}) | match["digests"]
+        self._takings = Takings(self._stage, fields["seed"], match)
+        if match and self._is_of_earlier_stage(match):
+            noted = match.get("noted", {}) | match.get("digests", {})
             self._recall({"noted": noted, "partly_used": match.get("partly_used", ())})
             self._begin(None)
             self._check_continued()
         else:
             self._begin(match)
+
+    @property
+    def _stage(self) -> str:
+        """A hash of what decides how this series' epochs go on from each other."""
+        return str(keys_of(self._request)["run"])
+
+    def _is_of_earlier_stage(self, match: Match) -> bool:
+        """A bookmark also gives its match to a run's next stage, which has other datasets or
+        amounts. One that asks for the match's own epoch by the same pattern is a mistake."""
+        if self._fits(match):
+            return False
+        if is_of_names(match) or match.get("epoch", self._first) != self._first:
+            return True
+        matched = [*map(_without_team, match.get("digests") or match["fields"]["datasets"])]
+        patterns = map(_without_team, filter(is_pattern, self.names))
+        return not any(fnmatch.filter(matched, pattern) for pattern in patterns)
 
     def _check_continued(self) -> None:
         if self._partly_used.intersection(self._noted.values()):
@@ -72,7 +91,7 @@ class Series:
         require_same_records({name: used[name] for name in names & used.keys()}, preview)
 
     def _fits(self, match: Match) -> bool:
-        return are_of_one_run(match, keys_of(self._request))
+        return is_own(match, self._request)
 
     def _holds_out_by_place(self) -> bool:
         return bool(self._request.get("holdout")) and self._request.get("holdout_by") == "position"
@@ -96,10 +115,17 @@ class Series:
             map(request.get, ("exclude", "repeat", *AMOUNTS))
         )
         if match or counts_places or has_pattern(request):
-            self.pin(match or find_match(request, self._preview_first) | {"noted": self._noted})
-        elif self._noted or request.get("keep_last"):
+            own = match or find_match(request, self._preview_first, self._first)
+            self.pin(own if match else own | {"noted": self._noted})
+        elif self._noted or request.get("keep_last") or request.get("holdout"):
             self.pin(plain_match(request) | {"noted": self._noted})
         self._is_new_match = not match and has_pattern(request)
+
+    def resume(self, match: Match, number: int) -> None:
+        """Takes a checkpoint's match after all, at the epoch with this number."""
+        self._first, self.given = number, match
+        self._takings = Takings(self._stage, self._request["seed"], match)
+        self.pin(match)
 
     def pin(self, match: Match) -> None:
         self._fields, self._match = pinned(self._request, match), match
@@ -111,14 +137,20 @@ class Series:
         match, is_new = self._matched(number)
         if not match:
             return None, False
-        self._note_datasets(number)
+        preview = self._note_datasets(number)
         known = (self._noted | self._digests).items()
         return match | {
+            "epoch": number,
+            "taken": self._takings.add(number, preview),
             "noted": {
                 name: digest for name, digest in known if name not in match.get("digests", {})
             },
             "partly_used": sorted(self._partly_used.union(match.get("partly_used", ()))),
         }, is_new
+
+    def growth(self, number: int, later: int, unit: str) -> float:
+        """As `Epoch.growth`, from the epoch with the first number."""
+        return 1
 
     def _matched(self, number: int) -> tuple[Match | None, bool]:
         return self._match, self._is_new_match
@@ -132,9 +164,9 @@ class Series:
             self._fields | {"epoch": number, "exclude": None, "keep_last": None, "dry_run": True}
         )
 
-    def _note_datasets(self, number: int) -> None:
-        """Learns the digests that a match of this epoch must have."""
-        self._preview(number)
+    def _note_datasets(self, number: int) -> Fields:
+        """Learns the digests that a match of this epoch must have. Returns its dry run."""
+        return self._preview(number)
 
     def replaced_by(self, number: int, *, with_twins: bool = False) -> list[str]:
         """The jobs that `keep_last` removes once this epoch has committed, as the cluster says.

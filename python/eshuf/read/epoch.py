@@ -62,6 +62,8 @@ class Origin(NamedTuple):
     match: Match
     is_new: bool  # The match was not given.
     reopen: Callable[[Match], "Epoch"]  # The same request's epoch, with another match.
+    given: Match | None = None
+    growth: Callable[[int, str], float] | None = None  # As `Epoch.growth`.
 
 
 class Epoch(ABC):
@@ -126,8 +128,13 @@ class Epoch(ABC):
         """If a saved match is of this same request, and its patterns then matched other datasets,
         this becomes the epoch of those, and so do the run's later epochs."""
         own = self._origin
-        if own and saved != own.match and are_of_one_run(saved, own.match):
+        if own and saved not in (own.match, own.given) and are_of_one_run(saved, own.match):
             self.__dict__ = own.reopen(saved).__dict__
+
+    def growth(self, number: int, unit: str) -> float:
+        """How many times as many "records" or "bytes" the run's later epoch is expected to have."""
+        growth = self._origin and self._origin.growth
+        return growth(number, unit) if growth else 1
 
     def describe(self) -> str:
         return f"epoch {self.number} of the seed {self.seed!r} ({len(self)} records)"

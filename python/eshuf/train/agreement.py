@@ -58,6 +58,7 @@ class _Membership:
         self.group, self.process = weakref.ref(group), os.getpid()
         self.turns = defaultdict[str, Turn](Turn)
         self.ledgers: dict[str, _Ledger] = {}
+        self.asked = Counter[str]()
         self._rounds = f"eshuf/{group.size()}/round"
         self._round: str | None = None
         self._joining = threading.Lock()
@@ -127,6 +128,14 @@ def agree(question: str, answer: str, words: str) -> None:
         theirs, their_words = membership.say(question, answer, words)
         if theirs != answer:
             raise membership.difference(their_words, words)
+
+
+def first_answer(question: str, answer: str) -> str:
+    """That of the first rank that has been asked this question equally often."""
+    if (membership := _current()) is None:
+        return answer
+    membership.asked[question] += 1
+    return membership.say(f"{question} {membership.asked[question]}", answer)[0]
 
 
 def announce_loop(loops: str, claim: Claim) -> None:
