@@ -145,6 +145,24 @@ def test_a_second_fit_finishes_an_epoch_that_was_cut_short(tmp_path, make, optio
     assert fit(tmp_path, make, then=second_fit, **options) == {1}
 
 
+@pytest.mark.parametrize("validates", [False, True])
+def test_a_modules_own_callback_keeps_the_place_between_calls(
+    make, tmp_path, monkeypatch, validates
+):
+    monkeypatch.setattr(Counter, "configure_callbacks", lambda _: EpochCallback())
+    monkeypatch.setattr(Counter, "validation_step", lambda *_: None)
+    options = {"reload_dataloaders_every_n_epochs": 1, "max_epochs": EPOCHS}
+    trainer = lightning.Trainer(**devices(), barebones=True, max_steps=7, **options)
+    monkeypatch.setattr(Counter, "val_dataloader", lambda _: make(0))
+    trainer.fit(model := Counter(make, {}))
+    if validates:
+        trainer.validate(model, verbose=False)
+        trainer.save_checkpoint(tmp_path / "last.ckpt")
+        assert fit(tmp_path, make) == {1}
+    second_fit(trainer)
+    assert model.counts.unique().tolist() == [1]
+
+
 def test_a_second_fit_does_not_leave_an_epoch_for_the_next_of_a_series(tmp_path, make):
     with pytest.raises(ValueError, match="not of this epoch"):
         fit(tmp_path, make, then=partial(second_fit, make=lambda _: make(2)), max_steps=7)
