@@ -3,6 +3,7 @@
 import json
 import operator
 import os
+import sys
 import threading
 import weakref
 import zlib
@@ -16,6 +17,7 @@ from eshuf.train.comparison import comparison_at_take
 from eshuf.train.fits import CallbackCheck
 from eshuf.train.old_states import place_in
 from eshuf.train.place import Place
+from eshuf.train.read_ahead import ReadAhead
 from eshuf.train.under_accelerate import USE_EPOCH_TRAINER
 
 NO_SET_EPOCH = (
@@ -208,8 +210,11 @@ class Steps:
 
     def left(self) -> int:
         """The batches that a loop would give now."""
-        batches = self._loader.batches
-        return batches.count(self._bookmark._start_of(self.number, batches).consumed)
+        return self._loader.batches.count(self.start())
+
+    def start(self) -> int:
+        """The position at which a loop would begin now."""
+        return self._bookmark._start_of(self.number, self._loader.batches).consumed
 
     def read(self) -> Iterator[Any]:
         """As of `Batches`, whose own would begin at the epoch's first record."""
@@ -295,6 +300,10 @@ class _FollowedLoop(_StepLoop):
     _is_ahead = False
     _expected: Place | None = None  # The bookmark's place, unless something else has moved that.
 
+    def __init__(self, bookmark: Bookmark, loader: Loader, number: int) -> None:
+        super().__init__(bookmark, loader, number)
+        self._read_ahead = ReadAhead()
+
     def _begin(self) -> Place:
         bookmark, number = self._bookmark, self._number
         if bookmark._followed == number == bookmark.epoch:
@@ -315,8 +324,12 @@ class _FollowedLoop(_StepLoop):
         if self._expected is not None and self._expected is not bookmark._place:
             raise RuntimeError("a load or another loop has moved the bookmark: begin a new loop")
         try:
-            batch = bookmark.take(self._read())
+            step = self._read()
+            if prefetcher := self._read_ahead.prefetcher:
+                raise RuntimeError(f"{prefetcher} reads `follow` ahead of training: {_USE_STEPS}")
+            batch = bookmark.take(step)
         except StopIteration:
+            self._read_ahead.stop()
             bookmark.skip_to(self._number + 1)
             self._note_move()
             raise
@@ -325,6 +338,7 @@ class _FollowedLoop(_StepLoop):
                 bookmark._followed = None
             raise
         self._note_move()
+        self._read_ahead.note_read(sys._getframe().f_back)
         return batch
 
     def _note_move(self) -> None:

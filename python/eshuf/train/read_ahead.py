@@ -1,0 +1,63 @@
+"""Notices a prefetcher behind `Bookmark.follow`. See journal/prefetchers-behind-follow.md."""
+
+import inspect
+import sys
+from collections import Counter
+from collections.abc import Iterator
+from types import CodeType, FrameType
+
+_READS_WATCHED = 64  # A prefetcher fills its queue within these.
+_BEGINS_LOOP = "__init__", "__iter__"
+
+
+class ReadAhead:
+    """Counts the batches that each generator or iterator around one loop reads for an item.
+
+    One that reads as it is made, or more for its first item than for its second, holds batches
+    back. A profile function tells when they return, and is set only while they run for those two.
+    """
+
+    def __init__(self) -> None:
+        self.prefetcher: str | None = None  # Its name.
+        self._reads = 0
+        self._running = Counter[FrameType]()  # With their reads so far.
+        self._items: dict[CodeType, list[int]] = {}  # The reads for each.
+
+    def note_read(self, reader: FrameType | None) -> None:
+        self._reads += 1
+        if self._reads > _READS_WATCHED:
+            self.stop()
+        elif sys.getprofile() in (None, self._on_event):
+            wrappers = _wrappers_from(reader)
+            self._running.update(x for x in wrappers if len(self._items.get(x.f_code, ())) < 2)
+            sys.setprofile(self._on_event if self._running else None)
+
+    def stop(self) -> None:
+        self._running.clear()
+        if sys.getprofile() == self._on_event:
+            sys.setprofile(None)
+
+    def _on_event(self, frame: FrameType, event: str, _value: object) -> None:
+        if event == "return" and (reads := self._running.pop(frame, 0)):
+            code = frame.f_code
+            (items := self._items.setdefault(code, [])).append(reads)
+            if reads < items[0] or (code.co_name in _BEGINS_LOOP and not _is_generator(frame)):
+                self.prefetcher = getattr(code, "co_qualname", code.co_name)
+        if not self._running:
+            sys.setprofile(None)
+
+
+def _is_generator(frame: FrameType) -> bool:
+    return bool(frame.f_code.co_flags & inspect.CO_GENERATOR)
+
+
+def _wrappers_from(frame: FrameType | None) -> Iterator[FrameType]:
+    """Up to the trainer's own code. A wrapper may read through one plain function."""
+    plain = 0
+    while frame and plain < 2:
+        if _is_generator(frame) or frame.f_code.co_name in (*_BEGINS_LOOP, "__next__"):
+            plain = 0
+            yield frame
+        else:
+            plain += 1
+        frame = frame.f_back
