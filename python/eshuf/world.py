@@ -1,7 +1,10 @@
 """Finds this process's rank among the processes of a training run."""
 
+import contextlib
+import multiprocessing
 import os
 import sys
+from pathlib import Path
 from typing import Any, NamedTuple
 
 from eshuf.jax_group import JaxGroup, jax_group
@@ -21,6 +24,8 @@ _VALUES_WHEN_ALONE = {
     "HOROVOD_SIZE": 1,
     "TPU_WORKER_ID": 0,
 }
+
+_THREADS_OF_GROUPS = "pt_gloo", "pt_nccl"  # As PyTorch's names begin.
 
 
 class Rank(NamedTuple):
@@ -63,6 +68,17 @@ def loader_workers() -> int:
     """Of the loader whose worker this process is, or 0. It does not import PyTorch."""
     data = sys.modules.get("torch.utils.data")
     return int(worker.num_workers) if data and (worker := data.get_worker_info()) else 0
+
+
+def parent_has_process_group() -> bool:
+    """For a loader worker. A plain loader runs no code of eshuf in its own process, so only that
+    process's threads show a group that began after the worker."""
+    parent = multiprocessing.parent_process()
+    for name in Path(f"/proc/{parent.pid}/task").glob("*/comm") if parent else ():
+        with contextlib.suppress(OSError):  # The thread has ended.
+            if name.read_text().startswith(_THREADS_OF_GROUPS):
+                return True
+    return False
 
 
 def place_in_environment() -> Rank:

@@ -1,12 +1,16 @@
 """Any loader may read an `EpochDataset`, unless it could restart or divide it unseen."""
 
 import sys
+from functools import partial
+from pathlib import Path
 
 import pytest
 from plain_epochs import plain_batches
 from training import SIZE, StatefulDataLoader, accelerate, loader_of, numbers, on_ranks, torch
 
+from eshuf import Batches
 from eshuf.torch import EpochDataset, EpochLoader
+from harness import wait_until
 
 pytestmark = [pytest.mark.filterwarnings("ignore"), pytest.mark.usefixtures("failed_loaders")]
 
@@ -93,6 +97,66 @@ def read_as_a_rank(epochs, _to):
     next(iter(validation := accelerator.prepare(DataLoader(Wrapper(lambda: range(9))))))
     assert accelerator.gradient_state.active_dataloader is validation
     assert len([*EpochLoader(dataset)]) == 3
+
+
+class MadeInWorker(torch.utils.data.IterableDataset):
+    def __init__(self, epoch, division):
+        self.epoch, self.division = epoch, division
+
+    def __iter__(self):
+        return Batches(self.epoch, SIZE, tail="drop", **self.division).read()
+
+
+def wrap_as_a_rank(epochs, _to):
+    """After loops of its own, and in each kind of loader worker."""
+    batches, world = loader_of(epochs[0]).batches, torch.distributed.group.WORLD
+    options = accelerate.DataLoaderConfiguration(dispatch_batches=False)
+    accelerator = accelerate.Accelerator(cpu=True, dataloader_config=options)
+    assert len([*batches.read()]) == 3
+    for read, start in [
+        (batches.read, None),
+        (partial(batches.read, 0, 2), None),
+        (Batches(epochs[0], SIZE, tail="drop", group=world).read, None),
+        (EpochLoader(loader_of(epochs[0]).dataset).__iter__, None),
+        (batches.read, "fork"),
+        (batches.read, "spawn"),
+    ]:
+        workers = {"num_workers": int(bool(start)), "multiprocessing_context": start}
+        with pytest.raises(RuntimeError, match="divided already"):
+            next(iter(accelerator.prepare(DataLoader(Wrapper(read), collate_fn=len, **workers))))
+    dataset = MadeInWorker(epochs[0], {"rank": world.rank(), "ranks": 2})
+    loader = DataLoader(dataset, collate_fn=len, num_workers=1, multiprocessing_context="spawn")
+    with pytest.raises(RuntimeError, match="knows nothing of its process's group"):
+        next(iter(accelerator.prepare(loader)))
+    assert len([*batches.read()]) == 3
+
+
+def test_accelerate_never_divides_a_wrapped_read_again(folders, tmp_path):
+    on_ranks(2, wrap_as_a_rank, folders, tmp_path)
+
+
+@pytest.mark.usefixtures("_without_lightning")
+@pytest.mark.parametrize("is_wrapped", [False, True])
+def test_persistent_workers_from_before_the_process_group_are_refused(
+    epochs, monkeypatch, is_wrapped
+):
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    dataset = loader_of(epochs[0]).dataset
+    own = Wrapper(dataset.batches.read) if is_wrapped else dataset
+    loader = DataLoader(own, None, num_workers=1, persistent_workers=True)
+    assert len([*loader]) == 3
+    store = torch.distributed.HashStore()
+    torch.distributed.init_process_group("gloo", store=store, rank=0, world_size=1)
+    try:
+        wait_until(lambda: "pt_gloo" in thread_names(), "the group's threads have begun")
+        with pytest.raises(RuntimeError, match="before the loader's first loop"):
+            next(iter(loader))
+    finally:
+        torch.distributed.destroy_process_group()
+
+
+def thread_names():
+    return "".join(each.read_text() for each in Path("/proc/self/task").glob("*/comm"))
 
 
 def test_several_ranks_are_neither_divided_again_nor_kept_from_comparing(folders, tmp_path):

@@ -1,5 +1,6 @@
 """One rank's batches of an epoch. They depend on nothing but positions, so any can come first."""
 
+import sys
 from collections.abc import Iterator, Mapping
 from typing import Any, Literal, TypedDict, get_args
 
@@ -7,6 +8,7 @@ from eshuf.newer_typing import Self
 from eshuf.read.never_short import NeverShort
 from eshuf.read.runs import Runs
 from eshuf.read.samples import Batch, Samples
+from eshuf.train import under_accelerate
 from eshuf.train.comparison import Comparison
 from eshuf.train.place import Place, State
 from eshuf.world import (
@@ -14,6 +16,7 @@ from eshuf.world import (
     lacks_store,
     loader_workers,
     members_of,
+    parent_has_process_group,
     place_in_environment,
     place_in_process_group,
 )
@@ -64,12 +67,16 @@ class Batches:
         self.epoch, self.global_batch_size, self.tail = epoch, global_batch_size, tail
         self._given = None if rank is None or ranks is None else Rank(rank, ranks)
         self._inherited: Rank | None = None
+        self._was_read_as_stream = False
         self._checked(self._given or Rank(0, 1))
         _ = epoch.order  # That may take a request, which `state` must not wait for.
 
     def __getstate__(self) -> dict[str, Any]:
         """A spawned loader worker is in no process group, so it is told its parent's place."""
-        return self.__dict__ | {"_inherited": place_in_process_group() or self._inherited}
+        return self.__dict__ | {
+            "_inherited": place_in_process_group() or self._inherited,
+            "_was_read_as_stream": under_accelerate.is_reading_stream(),
+        }
 
     @property
     def batches(self) -> Self:
@@ -91,6 +98,23 @@ class Batches:
                 "gloo or NCCL, or give rank and ranks, and the same epoch and state, to each"
             )
         return place
+
+    def check_reader(self) -> None:
+        """Raises RuntimeError if what reads these batches would divide them again, or is a loader
+        worker that does not know its process's rank."""
+        ranks = self.rank().ranks
+        if ranks > 1:
+            under_accelerate.refuse_second_division(
+                has_group=self.members is not None, was_read_as_stream=self._was_read_as_stream
+            )
+        is_left_out = loader_workers() and not (place_in_process_group() or self._inherited)
+        may_be_wrong = not self._given or (ranks > 1 and "accelerate" in sys.modules)
+        if is_left_out and may_be_wrong and parent_has_process_group():
+            raise RuntimeError(
+                "this loader worker knows nothing of its process's group, so ranks could repeat or "
+                "lose records: use an EpochLoader, or make the batches in the rank's own process, "
+                "and start the process group before the loader's first loop"
+            )
 
     def is_compared(self) -> bool:
         """Whether other ranks of a process group read the other slices."""
@@ -155,6 +179,7 @@ class Batches:
                 "divide them among the workers yourself, say where to begin, as in read(0)"
             )
         start = consumed or 0
+        self.check_reader()
         yield from self._compared(start) if every == 1 else self.read_alone(start, every)
 
     def placed(self, start: int, **_: bool) -> Iterator[tuple[int, Batch]]:

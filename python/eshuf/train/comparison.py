@@ -6,7 +6,6 @@ from functools import partial
 from typing import Protocol
 
 from eshuf.read.samples import Samples
-from eshuf.train import under_accelerate
 from eshuf.train.agreement import (
     Claim,
     Turn,
@@ -29,6 +28,7 @@ class Cut(Protocol):
     @property
     def tail(self) -> str: ...
     def rank(self) -> Rank: ...
+    def check_reader(self) -> None: ...
     def count(self, consumed: int) -> int: ...
 
 
@@ -78,11 +78,11 @@ class Comparison:
     def before_batch(self, number: int) -> None:
         """Call it before the loop gives the batch with this number, or ends."""
         batches, left = self._batches, self._batches.count(self._start)
+        if number < 2:  # The first may have been a look from outside a wrapper.
+            batches.check_reader()
         if self._has_failed:
             self._note_read(has_failed=False)
         if not self._is_made and place_in_process_group() and batches.rank().ranks > 1:
-            if batches.members is None:
-                under_accelerate.refuse_second_division(number)
             claim = _claim(batches, self._start)
             if threading.current_thread() is threading.main_thread():
                 self._loops = _loops(batches, "loop")

@@ -1,6 +1,8 @@
 """What loaders know of Accelerate, which they must not import."""
 
 import sys
+import threading
+import traceback
 from collections.abc import Iterator
 from contextlib import contextmanager
 
@@ -8,11 +10,8 @@ USE_EPOCH_TRAINER = "In place of Hugging Face's Trainer, use eshuf.transformers.
 _DIVIDED_AGAIN = (
     "Accelerate is reading a stream that it divides among the ranks, and these batches are divided "
     "already, so records would be lost: loop over an EpochLoader that is neither wrapped nor "
-    "prepared. If that stream is of other data, give the dataset the ranks' process `group`. "
-    f"{USE_EPOCH_TRAINER}"
+    f"prepared. {USE_EPOCH_TRAINER}"
 )
-
-_has_read_on = False  # Past a first batch, in any loop of this process.
 
 
 def runs() -> bool:
@@ -20,16 +19,35 @@ def runs() -> bool:
     return bool(state and state.is_initialized())
 
 
-def refuse_second_division(batches_given: int) -> None:
-    """For a loop that may be within a wrapper. Accelerate still lists a loader whose loop was left,
-    as by a short validation, so its list counts only until this process has read on in a loop."""
-    global _has_read_on
-    if runs() and not _has_read_on:
-        stream = sys.modules["torch.utils.data"].IterableDataset
-        loaders = sys.modules["accelerate.state"].GradientState().dataloader_references
-        if any(isinstance(getattr(each, "dataset", None), stream) for each in loaders):
-            raise RuntimeError(_DIVIDED_AGAIN)
-        _has_read_on = batches_given > 0
+def is_reading_stream() -> bool:
+    """Whether this call comes from a loader that Accelerate has prepared, over a dataset that it
+    must divide by reading. A forked loader worker has the calls that started it."""
+    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe())) if runs() else ()
+    own = (each for each in frames if each.f_globals.get("__name__") == "accelerate.data_loader")
+    return any(_is_over_stream(frame.f_locals.get("self")) for frame in own)
+
+
+def _may_read_stream_in_thread() -> bool:
+    """No call leads from a wrapper's thread to its loader. Accelerate lists those being read, but
+    also any whose loop was left, so the ranks' `group` can say that it is of other data."""
+    if not runs() or threading.current_thread() is threading.main_thread():
+        return False
+    loaders = sys.modules["accelerate.state"].GradientState().dataloader_references
+    return any(map(_is_over_stream, loaders))
+
+
+def _is_over_stream(loader: object) -> bool:
+    stream = sys.modules["torch.utils.data"].IterableDataset
+    return isinstance(getattr(loader, "dataset", None), stream)
+
+
+def refuse_second_division(*, has_group: bool, was_read_as_stream: bool) -> None:
+    """For one of several ranks. A spawned loader worker is told what its parent saw."""
+    if was_read_as_stream or is_reading_stream():
+        raise RuntimeError(_DIVIDED_AGAIN)
+    if not has_group and _may_read_stream_in_thread():
+        advice = "If that stream is of other data, give the dataset the ranks' process `group`"
+        raise RuntimeError(f"{_DIVIDED_AGAIN}. {advice}")
 
 
 class LoopEnd:
