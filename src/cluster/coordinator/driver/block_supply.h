@@ -69,6 +69,9 @@ class BlockSupply {
   // These are as of the last round.
   [[nodiscard]] bool awaits_any() const { return stored_.size() > 0 || !in_place_waits_.empty(); }
 
+  // An in-place file has hung or given an I/O error, and has not been read since.
+  [[nodiscard]] bool any_file_fails() const { return files_.any_fails(); }
+
   // A flag for each wave that has lacked a stored block for more than a moment, or empty for none.
   [[nodiscard]] std::vector<uint8_t> WavesAwaited() const;
 

@@ -230,33 +230,39 @@ void ExchangeDriver::Report(ShuffleProgress& progress) {
 Task<> ExchangeDriver::KeepAlive() {
   while (true) {
     co_await fleet_.host.Sleep(kKeepAliveInterval);
-    TellAll(false);
+    Keepers(/*only_idle=*/true).Tell(fleet_, /*release=*/false);
   }
 }
 
-// Those that miss it drop the job a little later by themselves, so nobody is waited for.
 void ExchangeDriver::Release() {
   keep_alive_.Cancel();
-  TellAll(true);
+  Keepers(/*only_idle=*/false).Tell(fleet_, /*release=*/true);
 }
 
-Task<> ExchangeDriver::Finish() {
-  Release();
+Task<JobKeepers> ExchangeDriver::Finish() {
+  if (!waves_) Release();
   co_await OffloadIfMany(fleet_.host, segments_.size(), [this] { segments_.ForgetAll(); });
+  co_return waves_ ? Keepers(/*only_idle=*/false) : JobKeepers();
 }
 
-void ExchangeDriver::TellAll(bool release) {
-  pb::KeepJob request;
-  request.set_job(job_.id());
-  request.set_release(release);
+// Each question about a task keeps the job alive too.
+JobKeepers ExchangeDriver::Keepers(bool only_idle) const {
+  JobKeepers keepers{.job = JobId(job_.id())};
   for (const auto& [id, member] : fleet_.membership.members()) {
     const WorkerState* const state = job_workers_.Find(id);
     const bool has_runs = state != nullptr && state->given_runs;
-    // Each question about a task keeps the job alive too.
-    if (!release && state != nullptr && state->tasks != ByKind<uint32_t>{}) continue;
+    if (only_idle && HasTasksOn(id)) continue;
     if ((has_runs || job_workers_.TookPart(id)) && job_workers_.Reachable(id))
-      fleet_.rpc.Tell(member.peer(), request, kTaskCallTimeout);
+      keepers.workers.push_back(member.peer());
   }
+  return keepers;
+}
+
+void JobKeepers::Tell(Fleet fleet, bool release) const {
+  pb::KeepJob request;
+  request.set_job(job);
+  request.set_release(release);
+  for (const pb::Peer& worker : workers) fleet.rpc.Tell(worker, request, kTaskCallTimeout);
 }
 
 }  // namespace eshuf

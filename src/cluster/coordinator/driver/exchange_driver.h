@@ -21,6 +21,16 @@
 
 namespace eshuf {
 
+// Some of the workers that keep a job.
+struct JobKeepers {
+  // Has them keep it for a while longer, or drop it. Those that miss this drop the job a little
+  // later by themselves, so nobody is waited for.
+  void Tell(Fleet fleet, bool release) const;
+
+  JobId job;
+  std::vector<pb::Peer> workers;
+};
+
 class ExchangeDriver {
  public:
   // It refers to the plan's slots.
@@ -52,8 +62,9 @@ class ExchangeDriver {
   // Tells the workers that they may drop the job's runs.
   void Release();
 
-  // Also frees what takes long to free. The driver is then of no more use.
-  Task<> Finish();
+  // Frees what takes long to free. The driver is then of no more use. A job in waves is not yet
+  // released, since only its workers can tell a next driver how its segments were dealt.
+  Task<JobKeepers> Finish();
 
  private:
   Duration Dispatch();
@@ -66,7 +77,7 @@ class ExchangeDriver {
   std::optional<pb::ExchangePace> MeasuredPace();
   void Report(ShuffleProgress& progress);
   Task<> KeepAlive();
-  void TellAll(bool release);
+  [[nodiscard]] JobKeepers Keepers(bool only_idle) const;
 
   Fleet fleet_;
   pb::ExchangeJob job_;

@@ -48,6 +48,8 @@ class FileReaders {
   [[nodiscard]] bool AwaitsTrial(uint32_t dataset, uint32_t slot) const;  // Of another block.
   [[nodiscard]] bool IsRefused(uint32_t dataset) const { return refusals_.contains(dataset); }
 
+  [[nodiscard]] bool any_fails() const { return !failures_.empty(); }
+
   // A block that has failed too often since it was last read.
   [[nodiscard]] std::optional<uint32_t> silent_slot() const { return silent_slot_; }
 

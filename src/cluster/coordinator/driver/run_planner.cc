@@ -321,6 +321,18 @@ void RunPlanner::Ended(const Attempt& attempt) {
   }
 }
 
+bool RunPlanner::AwaitsInput() const {
+  if (complete()) return false;
+  if (supply_->longest_wait() > kRestAfterFailure || supply_->any_file_fails()) return true;
+  // A mount may also be too slow without ever failing a read.
+  return std::ranges::any_of(attempts_->UnderWay(), [this](const Attempt* attempt) {
+    if (attempt->kind != pb::TaskId::PARTITION) return false;
+    const uint32_t slot = attempt->slots().begin + attempt->status.blocks_read();
+    return slot < attempt->slots().end && slots_->in_place(slot) &&
+           attempt->status.seconds() > Seconds(kTaskIdleMax);
+  });
+}
+
 // Another holder of its blocks makes a run again without sending a byte, and pullers keep the
 // pieces that they have. So a late run just moves. Each time it waits twice as long first, in case
 // it would be late anywhere.

@@ -56,6 +56,9 @@ class RunPlanner {
   [[nodiscard]] bool audited() const { return slots_->audited(); }
   // The open waves are, and no other awaits a block.
   [[nodiscard]] bool complete() const { return table_.complete() && awaited_.empty(); }
+  // Whether it waits for a block that nobody gives, or for a mount. A run that waits for memory, a
+  // link or its sender's pace does not count.
+  [[nodiscard]] bool AwaitsInput() const;
   [[nodiscard]] double fraction() const {
     return (table_.slots_done() + 1.0) / (slots_->size() + 1.0);
   }

@@ -125,13 +125,13 @@ class Shuffler {
     co_return shards_.has_value();
   }
 
-  // Lets the workers drop their runs.
-  Task<pb::Epoch> Finish() {
+  // See ExchangeDriver::Finish for `keepers`.
+  Task<pb::Epoch> Finish(JobKeepers& keepers) {
     CHECK(shards_.has_value());
     const std::vector<pb::Shard>& shards = *shards_;
     co_await keeper_.Finish();
     co_await cutter_.Forget();
-    co_await driver_.Finish();
+    keepers = co_await driver_.Finish();
     pb::Epoch epoch = EpochOf(*spec_);
     plan_->coding.AddTo(epoch);
     if (!spec_->mix.sources().empty()) {
@@ -241,13 +241,21 @@ Task<uint64_t> CountRecords(Fleet fleet, const ShuffleSpec& spec, ShuffleProgres
 }
 
 Task<pb::Epoch> ExchangeAndCheck(Fleet fleet, const ShuffleSpec& spec, Plan plan,
-                                 std::vector<WorkerSurvey> surveys, ShuffleProgress& progress) {
+                                 std::vector<WorkerSurvey> surveys, ShuffleProgress& progress,
+                                 JobKeepers& keepers) {
   Shuffler shuffler(fleet, spec, plan, std::exchange(surveys, {}), progress);
   do {
     co_await shuffler.Exchange();
     shuffler.Check();
   } while (!co_await shuffler.PrepareCommit());
-  co_return co_await shuffler.Finish();
+  co_return co_await shuffler.Finish(keepers);
+}
+
+Task<> KeepAlive(Fleet fleet, const JobKeepers& keepers) {
+  while (true) {
+    co_await fleet.host.Sleep(kKeepAliveInterval);
+    keepers.Tell(fleet, /*release=*/false);
+  }
 }
 
 }  // namespace
@@ -264,9 +272,15 @@ Task<> Shuffle(Fleet fleet, ShuffleSpec spec, ShuffleProgress& progress, EpochCo
   PlanWaves(fleet, surveys, plan);
   if (fleet.host.priority() == Priority::kInteractive && spec.crowded)
     fleet.membership.MakeWayForSmallJob();
-  pb::Epoch epoch =
-      co_await ExchangeAndCheck(fleet, spec, std::move(plan), std::move(surveys), progress);
-  co_await commit(std::move(epoch));
+  JobKeepers keepers;
+  pb::Epoch epoch = co_await ExchangeAndCheck(fleet, spec, std::move(plan), std::move(surveys),
+                                              progress, keepers);
+  TaskGroup keep_alive(fleet.host);
+  if (!keepers.workers.empty()) keep_alive.Spawn(KeepAlive(fleet, keepers));
+  const Result<> committed = co_await Try(commit(std::move(epoch)));
+  // After a conflict the segments are another driver's.
+  if (!committed.Is(ErrorKind::kConflict)) keepers.Tell(fleet, /*release=*/true);
+  committed.ThrowIfFailed();
 }
 
 }  // namespace eshuf

@@ -52,11 +52,12 @@ void WaveTurner::Review(Duration slack) {
     if (line.IsFirst(place_)) since_ = moved_ = now;
     return;
   }
-  place_.bytes_left =
+  const auto bytes_left =
       static_cast<uint64_t>(static_cast<double>(job_->bytes()) * (1 - segments_->fraction()));
+  if (bytes_left < std::exchange(place_.bytes_left, bytes_left)) moved_ = now;
   // It has all its work to lose, so it first waits for as long as that took.
   const Duration timeout = kTaskIdleMax + slack + (moved_ - *since_);
-  if (line.IsFirst(place_) && line.contended() && !runs_->complete() && now - moved_ > timeout) {
+  if (line.IsFirst(place_) && line.contended() && now - moved_ > timeout && runs_->AwaitsInput()) {
     MakeWay();
   }
 }

@@ -37,7 +37,7 @@ class WaveTurner {
   WaveLine::Place place_;
   std::optional<Instant> since_;  // It has had its turn.
   Instant turned_;
-  Instant moved_;  // When a wave last closed.
+  Instant moved_;  // When a wave last closed, or pieces last arrived.
 };
 
 }  // namespace eshuf
