@@ -18,12 +18,15 @@ Nothing new is stored. The count has the key and the text that bursts of jobs al
 
 ## Options
 
-Only the chosen design was built. The others were judged by reading.
+A first build kept the count for one second only, and read each load's entry before its claim joined the line. With five such clusters and eight busy loops on four cores,
+1 of 17 runs of the test of 200 parts failed: three loads got no renewal for 119 s. By reading, a recount then outlasts its own count, so every batch recounted, and repeated requests outdated the entries.
+
+The options below were judged by reading.
 
 | option | why not |
 |---|---|
 | An exact counter that every removal lowers | Removals, expiries, aborted jobs, restores and other teams' removals would all have to write it, and one missed write would refuse sound work for good. |
-| A count that lasts until it refuses | A team also grows without asking, when another removes a dataset that its jobs keep. So the count lasts for a second, as that of jobs did. |
+| A count that lasts until it refuses | A team also grows without asking, when another removes a dataset that its jobs keep. So the count lasts for a second, or ten times as long as its recount took. |
 | A recount for every batch | It is simpler, but a thousand loads that renew one by one would each list a thousand entries. |
 | Reserving chunks ahead | A chunk that is never sent would refuse or end another load that fits. |
 | Reserving exactly each window of blocks | A thousand parts would renew in a closed loop, and every load would stop with etcd. |
@@ -36,4 +39,4 @@ Only the chosen design was built. The others were judged by reading.
 - Loads of different datasets each get a share of the same free room, so together they can pass the quota on the disks until their next renewals. None is recorded beyond it.
 - Above 4,096 blocks the audit is five standard deviations below its estimate, which is about a tenth, and more if thousands of loads share the workers' samples.
   A client that lies gains that much until its seal. In return workers no longer open every file of an upload for each count.
-- A team with loads is recounted up to once a second, and for each batch that has a refusal.
+- A team with loads is recounted up to once a second and for at most a tenth of the time, and for each batch that has a refusal.

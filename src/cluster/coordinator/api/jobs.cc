@@ -300,7 +300,7 @@ class JobApi {
                              "the team's earlier submissions", turns.Acquire());
     }
     MetaTransaction quota =
-        co_await CheckQuota(coordinator_->catalog, limits, more, coordinator_->host.UnixSeconds());
+        co_await CheckQuota(coordinator_->host, coordinator_->catalog, limits, more);
     co_await PutLists(coordinator_->catalog.meta, std::move(request.long_lists), job, quota);
     std::ranges::copy(caller.fence.conditions, std::back_inserter(quota.conditions));
     co_return co_await dispatcher_->Submit(std::move(request), caller.team, std::move(quota));

@@ -10,11 +10,6 @@
 namespace eshuf {
 namespace {
 
-constexpr size_t kUploadsReadAtOnce = 8;
-
-// One call to the store costs about as much as so many entries of a listing.
-constexpr size_t kEntriesForACall = 32;
-
 // Adds up what teams store: first their datasets, and then their jobs.
 class AccountSum {
  public:

@@ -15,6 +15,11 @@
 
 namespace eshuf {
 
+// One call to the store costs about as much as so many entries of a listing.
+inline constexpr size_t kEntriesForACall = 32;
+
+inline constexpr size_t kUploadsReadAtOnce = 8;
+
 struct Usage {
   uint64_t stored_bytes = 0;   // Of datasets, loads, and epochs that are made or to be.
   uint64_t jobs = 0;           // Queued or running.

@@ -109,7 +109,7 @@ inline constexpr std::string_view kTeams = "catalog/team/";
 // no record.
 inline constexpr std::string_view kTokens = "catalog/token/";
 // TEAM: written whenever a team is changed, or one with a quota grows. It is empty, or holds the
-// Unix second of a recount, and the team's bytes and jobs, in decimal with spaces. See quota.h.
+// last Unix second for which its count is good, and its bytes and jobs, in decimal with spaces.
 inline constexpr std::string_view kQuotas = "catalog/quota/";
 // The checksum of a backup that is partly restored, or empty while the restore begins. It shuts the
 // catalog.

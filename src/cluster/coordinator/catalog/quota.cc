@@ -1,5 +1,7 @@
 #include "cluster/coordinator/catalog/quota.h"
 
+#include <algorithm>
+#include <chrono>
 #include <sstream>
 #include <utility>
 
@@ -9,6 +11,11 @@
 
 namespace eshuf {
 namespace {
+
+constexpr int kCountLifeForTimeTaken = 10;
+
+// A count that claims to last longer is from a wrong clock.
+constexpr auto kCountLifeMax = std::chrono::floor<std::chrono::seconds>(kRestartMax);
 
 std::optional<Error> Refusal(const pb::TeamRecord& team, Usage usage, Usage more) {
   if (team.stored_bytes_max() != 0 &&
@@ -24,22 +31,28 @@ std::optional<Error> Refusal(const pb::TeamRecord& team, Usage usage, Usage more
 
 }  // namespace
 
-Task<QuotaCount> QuotaCount::Read(MetaStore& meta, std::string team, int64_t unix_seconds) {
+Task<QuotaCount> QuotaCount::Read(Host& host, MetaStore& meta, std::string team) {
   const std::string key = keys::Of(keys::kQuotas, team);
   QuotaCount count;
+  count.host_ = &host;
   count.entry_ = (co_await meta.Get(key)).value_or(MetaEntry{.key = key});
-  count.unix_seconds_ = unix_seconds;
-  int64_t recounted = 0;
+  count.read_ = host.Now();
   Usage usage;
   std::istringstream text(count.entry_.value);
-  text >> recounted >> usage.stored_bytes >> usage.jobs;
-  if (text && recounted == unix_seconds) count.usage_ = usage;
+  text >> count.good_through_ >> usage.stored_bytes >> usage.jobs;
+  const int64_t seconds_left = count.good_through_ - host.UnixSeconds();
+  if (text && seconds_left >= 0 && seconds_left <= kCountLifeMax.count()) count.usage_ = usage;
   co_return count;
+}
+
+void QuotaCount::NoteRecount() {
+  const Duration life = kCountLifeForTimeTaken * (host_->Now() - read_);
+  good_through_ = host_->UnixSeconds() + (std::min<Duration>(life, kCountLifeMax) / 1s);
 }
 
 MetaTransaction QuotaCount::Guard(std::optional<Usage> usage) const {
   std::string text;
-  if (usage) text = fmt::format("{} {} {}", unix_seconds_, usage->stored_bytes, usage->jobs);
+  if (usage) text = fmt::format("{} {} {}", good_through_, usage->stored_bytes, usage->jobs);
   return {.conditions = {{entry_.key, entry_.revision}}, .puts = {{entry_.key, std::move(text)}}};
 }
 
@@ -51,14 +64,14 @@ Task<std::map<std::string, Usage>> MeasureUsageOfAll(Catalog& catalog) {
   return catalog.accounts.MeasureAll(catalog.all_jobs);
 }
 
-Task<MetaTransaction> CheckQuota(Catalog& catalog, pb::TeamRecord team, Usage more,
-                                 int64_t unix_seconds) {
+Task<MetaTransaction> CheckQuota(Host& host, Catalog& catalog, pb::TeamRecord team, Usage more) {
   if (!HasQuota(team)) co_return MetaTransaction();
-  const QuotaCount count = co_await QuotaCount::Read(catalog.meta, team.name(), unix_seconds);
+  QuotaCount count = co_await QuotaCount::Read(host, catalog.meta, team.name());
   Usage usage = count.usage().value_or(Usage());
   if (!count.usage() || Refusal(team, usage, more)) {
     usage = co_await MeasureUsage(catalog, team.name());
     if (const std::optional<Error> refusal = Refusal(team, usage, more)) throw Error(*refusal);
+    count.NoteRecount();
   }
   usage.stored_bytes += more.stored_bytes;
   usage.jobs += more.jobs;

@@ -13,6 +13,7 @@
 #include "cluster/coordinator/catalog/accounts.h"
 #include "cluster/coordinator/catalog/records.h"
 #include "runtime/base/task.h"
+#include "runtime/io/host.h"
 
 namespace eshuf {
 
@@ -20,10 +21,13 @@ struct Catalog;
 
 class QuotaCount {
  public:
-  // The count is good only during the second of its recount. A team can also grow without asking:
-  // when another removes a dataset that its jobs keep, or by a request that is older than its
-  // quota.
-  static Task<QuotaCount> Read(MetaStore& meta, std::string team, int64_t unix_seconds);
+  // A team can also grow without asking: when another removes a dataset that its jobs keep, or by a
+  // request that is older than its quota. So a count is good only until the end of the second, or
+  // for ten times as long as its recount took.
+  static Task<QuotaCount> Read(Host& host, MetaStore& meta, std::string team);
+
+  // To be called once the account has been read, right after this count.
+  void NoteRecount();
 
   // At least the team's usage. There is none if a recount is due.
   [[nodiscard]] const std::optional<Usage>& usage() const { return usage_; }
@@ -35,8 +39,10 @@ class QuotaCount {
   [[nodiscard]] int64_t revision() const { return entry_.revision; }
 
  private:
+  Host* host_ = nullptr;
   MetaEntry entry_;
-  int64_t unix_seconds_ = 0;
+  Instant read_;
+  int64_t good_through_ = 0;  // A Unix second.
   std::optional<Usage> usage_;
 };
 
@@ -45,8 +51,7 @@ Task<std::map<std::string, Usage>> MeasureUsageOfAll(Catalog& catalog);
 
 // The guard for a job by which the team grows by `more`. Throws kExhausted if it has no room. A
 // team without quotas costs nothing. For loads, see reservations.h.
-Task<MetaTransaction> CheckQuota(Catalog& catalog, pb::TeamRecord team, Usage more,
-                                 int64_t unix_seconds);
+Task<MetaTransaction> CheckQuota(Host& host, Catalog& catalog, pb::TeamRecord team, Usage more);
 
 // What a team with this usage is told when it has no room for `more_bytes`.
 Error QuotaPassed(const pb::TeamRecord& team, Usage usage, uint64_t more_bytes);

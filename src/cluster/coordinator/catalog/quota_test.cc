@@ -19,10 +19,10 @@ class Quota : public testing::Test {
   Quota() { team_.set_stored_bytes_max(1000); }
 
   // Stores a job of 10 bytes.
-  void Submit(const std::string& team, uint64_t id, int64_t second = 1) {
+  void Submit(const std::string& team, uint64_t id) {
     team_.set_name(team);
     MetaTransaction transaction =
-        host_->Run(CheckQuota(catalog_, team_, {.stored_bytes = 10, .jobs = 1}, second));
+        host_->Run(CheckQuota(*host_, catalog_, team_, {.stored_bytes = 10, .jobs = 1}));
     pb::JobRecord job;
     job.set_team(team);
     job.set_bytes(10);
@@ -36,11 +36,12 @@ class Quota : public testing::Test {
   pb::TeamRecord team_;
 };
 
-TEST_F(Quota, ABurstReadsTheRecordsOnceAndIsStillExact) {
+TEST_F(Quota, ABurstReadsTheRecordsOnceASecondAndIsStillExact) {
+  const int64_t began = host_->UnixSeconds();
   Submit("a", 0);
   const int listings = store_.listings;
   for (uint64_t id = 1; id < 100; ++id) Submit("a", id);
-  EXPECT_EQ(store_.listings, listings);
+  EXPECT_LE(store_.listings, listings * (host_->UnixSeconds() - began + 1));
   EXPECT_THROW(Submit("a", 100), Error);
 
   host_->Run(store_.Commit({.deletes = {keys::Of(keys::kJobs, "a", uint64_t{0})}}));

@@ -19,7 +19,6 @@ struct Claim {
   Load load;
   uint64_t bytes = 0;
   std::optional<pb::PartRecord> part{};  // To be recorded.
-  std::optional<ListedLoad> entry{};     // As it was before the claim joined the line.
   bool must_write = false;               // To show that the load is alive.
   std::optional<Result<uint64_t>> answer{};
   Signal answered{};
@@ -30,6 +29,7 @@ namespace {
 using Batch = std::vector<std::shared_ptr<Claim>>;  // Of one quota, and of different parts.
 using Upload = Stored<pb::DatasetRecord>;
 
+constexpr size_t kEntriesReadAtOnce = 8;
 constexpr size_t kBatchClaimsMax = 256;
 constexpr size_t kBatchBytesMax = 256 * kKiB;  // A part's record holds its CSV header.
 constexpr size_t kLoadsEndedMax = MetaTransaction::kOperationsMax / 2;  // By one write.
@@ -101,27 +101,59 @@ bool TakesParts(const Upload& upload) {
   return upload->state() == pb::DatasetRecord::UPLOADING && !upload->withheld();
 }
 
-// Grants all the claims, and reads nothing that grows with the team. None unless the count shows
-// that they fit.
-Task<std::optional<Settlement>> SettleByCount(MetaStore& meta, const Batch& batch, Usage count) {
-  const uint64_t quota_bytes = batch.front()->team.stored_bytes_max();
+// The records that the claims of one upload would change.
+struct ClaimedUpload {
+  std::vector<const Claim*> claims;
+  std::optional<Upload> upload;
+  std::map<Load, ListedLoad> entries;
+};
+
+Task<> AddEntry(Loads& loads, Load load, ClaimedUpload& claimed) {
+  if (std::optional<ListedLoad> entry = co_await loads.Find(load))
+    claimed.entries.emplace(load, std::move(*entry));
+}
+
+// It reads a bounded number of entries for each claim.
+Task<> ReadClaimed(Host& host, MetaStore& meta, Loads& loads, ClaimedUpload& claimed) {
+  const std::vector<const Claim*>& claims = claimed.claims;
+  const OwnerId id = claims.front()->load.upload;
+  claimed.upload = co_await ReadRecord<pb::DatasetRecord>(meta, keys::Of(keys::kDatasets, id));
+  if (!claimed.upload) co_return;
+  if (claims.size() == 1 || claims.size() * kEntriesForACall < claimed.upload->record.parts()) {
+    co_return co_await ForEach(host, claims.size(), kEntriesReadAtOnce, [&](size_t index) {
+      return AddEntry(loads, claims[index]->load, claimed);
+    });
+  }
+  for (const ListedLoad& entry : co_await ListLoads(meta, id))
+    claimed.entries.emplace(entry.load, entry);
+}
+
+// Grants all the claims. None unless the count shows that they fit.
+std::optional<Settlement> SettleByCount(const std::vector<ClaimedUpload>& uploads, Usage count) {
   Settlement settlement{.usage = count};
-  for (const std::shared_ptr<Claim>& claim : batch) {
-    if (!claim->entry) co_return std::nullopt;
-    settlement.usage.stored_bytes +=
-        claim->bytes - std::min(claim->bytes, claim->entry->bytes_sent);
-    if (settlement.usage.stored_bytes > quota_bytes) co_return std::nullopt;
-  }
-  for (const std::shared_ptr<Claim>& claim : batch) {
-    if (claim->part && !settlement.uploads.contains(claim->load.upload)) {
-      const std::string key = keys::Of(keys::kDatasets, claim->load.upload);
-      std::optional<Upload> upload = co_await ReadRecord<pb::DatasetRecord>(meta, key);
-      if (!upload || !TakesParts(*upload)) co_return std::nullopt;
-      settlement.uploads.emplace(claim->load.upload, std::move(*upload));
+  for (const auto& [claims, upload, entries] : uploads) {
+    for (const Claim* claim : claims) {
+      const auto found = entries.find(claim->load);
+      if (found == entries.end() || !upload || !TakesParts(*upload)) return std::nullopt;
+      const ListedLoad& entry = found->second;
+      settlement.usage.stored_bytes += claim->bytes - std::min(claim->bytes, entry.bytes_sent);
+      if (settlement.usage.stored_bytes > claim->team.stored_bytes_max()) return std::nullopt;
+      if (claim->part) settlement.uploads.try_emplace(claim->load.upload, *upload);
+      settlement.Grant(*claim, entry);
     }
-    settlement.Grant(*claim, *claim->entry);
   }
-  co_return settlement;
+  return settlement;
+}
+
+std::vector<ClaimedUpload> GroupByUpload(const Batch& batch) {
+  std::map<OwnerId, size_t> indexes;
+  std::vector<ClaimedUpload> uploads;
+  for (const std::shared_ptr<Claim>& claim : batch) {
+    const auto [index, is_new] = indexes.try_emplace(claim->load.upload, uploads.size());
+    if (is_new) uploads.emplace_back();
+    uploads[index->second].claims.push_back(claim.get());
+  }
+  return uploads;
 }
 
 // Takes the claim of a listed load, unless that is for a part which cannot be recorded.
@@ -186,21 +218,37 @@ Settlement SettleByAccount(const Batch& batch, const Account& account) {
   return settlement;
 }
 
-Task<Settlement> Settle(Host& host, MetaStore& meta, Accounts& accounts, const Batch& batch) {
+// None if its write has failed. `failed_at` is then the revision of the count that it began from.
+// If that is still the same, some other record was the cause, and only the account can tell which.
+Task<std::optional<Settlement>> TryToSettle(Host& host, MetaStore& meta, Accounts& accounts,
+                                            Loads& loads, const Batch& batch,
+                                            std::optional<int64_t>& failed_at) {
   const std::string& team = batch.front()->team.name();
-  // A write that failed although the count stayed the same went by an outdated entry.
-  for (std::optional<int64_t> failed_at;;) {
-    const QuotaCount count = co_await QuotaCount::Read(meta, team, host.UnixSeconds());
-    std::optional<Settlement> settlement;
-    if (count.usage() && failed_at != count.revision()) {
-      settlement = co_await SettleByCount(meta, batch, *count.usage());
-    }
-    if (!settlement) settlement = SettleByAccount(batch, co_await accounts.Read(team));
-    // A recount is written even if nothing else is, so that it serves the next batches.
-    if (settlement->empty() && count.usage()) co_return std::move(*settlement);
-    if (co_await meta.Commit(settlement->Write(count))) co_return std::move(*settlement);
-    failed_at = count.revision();
+  QuotaCount count = co_await QuotaCount::Read(host, meta, team);
+  const std::optional<Usage> counted = count.usage();
+  std::optional<Settlement> settlement;
+  if (std::exchange(failed_at, std::nullopt) != count.revision() && counted) {
+    std::vector<ClaimedUpload> uploads = GroupByUpload(batch);
+    co_await ForEach(host, uploads.size(), kUploadsReadAtOnce,
+                     [&](size_t index) { return ReadClaimed(host, meta, loads, uploads[index]); });
+    settlement = SettleByCount(uploads, *counted);
   }
+  if (!settlement) {
+    settlement = SettleByAccount(batch, co_await accounts.Read(team));
+    count.NoteRecount();
+  }
+  // A recount is written even if nothing else is, so that it serves the next batches.
+  if (settlement->empty() && counted) co_return settlement;
+  if (co_await meta.Commit(settlement->Write(count))) co_return settlement;
+  failed_at = count.revision();
+  co_return std::nullopt;
+}
+
+Result<uint64_t> AnswerTo(const Claim& claim, const Settlement& settlement) {
+  const auto refusal = settlement.refusals.find(&claim);
+  if (refusal != settlement.refusals.end()) return Result<uint64_t>(refusal->second);
+  const uint64_t quota_bytes = claim.team.stored_bytes_max();
+  return Result<uint64_t>(quota_bytes - std::min(quota_bytes, settlement.usage.stored_bytes));
 }
 
 }  // namespace
@@ -221,7 +269,6 @@ Task<> Reservations::Convert(pb::TeamRecord team, Load load, pb::PartRecord part
 }
 
 Task<uint64_t> Reservations::Await(std::shared_ptr<Claim> claim) {
-  claim->entry = co_await loads_->Find(claim->load);
   const auto [line, is_new] = lines_.try_emplace(claim->team.name());
   line->second.push_back(claim);
   if (is_new) servers_.Spawn(Serve(line->first));
@@ -231,17 +278,18 @@ Task<uint64_t> Reservations::Await(std::shared_ptr<Claim> claim) {
 
 // This is a task of its own, so that a caller that gives up wastes no work for the others.
 Task<> Reservations::Serve(std::string team) {
-  for (Batch batch; !(batch = TakeBatch(lines_.at(team))).empty();) {
-    Result<Settlement> settled = co_await Try(Settle(*host_, *meta_, *accounts_, batch));
+  std::deque<std::weak_ptr<Claim>>& line = lines_.at(team);
+  for (std::optional<int64_t> failed_at;;) {
+    const Batch batch = TakeBatch(line);
+    if (batch.empty()) break;
+    auto tried = co_await Try(TryToSettle(*host_, *meta_, *accounts_, *loads_, batch, failed_at));
+    if (tried.ok() && !tried.value()) {
+      line.insert(line.begin(), batch.begin(), batch.end());
+      continue;
+    }
     for (const std::shared_ptr<Claim>& claim : batch) {
-      const uint64_t quota_bytes = claim->team.stored_bytes_max();
-      if (!settled.ok()) {
-        claim->answer.emplace(settled.error());
-      } else if (const Settlement& done = settled.value(); done.refusals.contains(claim.get())) {
-        claim->answer.emplace(done.refusals.at(claim.get()));
-      } else {
-        claim->answer.emplace(quota_bytes - std::min(quota_bytes, done.usage.stored_bytes));
-      }
+      claim->answer.emplace(tried.ok() ? AnswerTo(*claim, *tried.value())
+                                       : Result<uint64_t>(tried.error()));
       claim->answered.NotifyAll();
     }
   }

@@ -66,7 +66,7 @@ TEST_F(ReservationsTest, AReservationKeepsItsRoomFromJobsAndItsSealNeedsNoMore) 
   EXPECT_EQ(Reserve(load, 60).value(), 40);
   EXPECT_EQ(Reserve(load, 100).value(), 0);
   EXPECT_EQ(Reserve(load, 60).value(), 0);  // This request was overtaken.
-  EXPECT_THROW(Run(CheckQuota(other_, team_, {.stored_bytes = 1}, host_->UnixSeconds())), Error);
+  EXPECT_THROW(Run(CheckQuota(*host_, other_, team_, {.stored_bytes = 1})), Error);
   EXPECT_TRUE(Seal(load, 100).ok());
   EXPECT_EQ(UsedBytes(), 100);
 }

@@ -113,8 +113,7 @@ Task<std::optional<pb::AwaitedInput>> FindClosedInput(Catalog& catalog, const pb
 Task<MetaTransaction> RequireQuota(CoordinatorContext& coordinator, pb::AwaitedInput::Quota need) {
   const StoredTeam team = co_await coordinator.catalog.teams.Get(need.team());
   const Usage more{.stored_bytes = need.more_bytes()};
-  co_return co_await CheckQuota(coordinator.catalog, team.record, more,
-                                coordinator.host.UnixSeconds());
+  co_return co_await CheckQuota(coordinator.host, coordinator.catalog, team.record, more);
 }
 
 Task<bool> IsStillAway(CoordinatorContext& coordinator, const pb::AwaitedInput& awaited) {
