@@ -28,14 +28,9 @@ ClusterPlan PlanOf(const Churn& churn) {
   const double bytes_per_machine = kCopies * static_cast<double>(churn.bytes) / churn.machines;
   const double departures_per_second = RateOf(churn.notice_gap) + RateOf(churn.loss_gap);
   const double link = churn.capacity * bytes_per_machine * departures_per_second / churn.machines;
-  return {.machines = churn.machines,
-          .worker_memory_bytes = 32'000'000,
-          .hardware = HardwareSpeeds{.link_bytes_per_second = static_cast<uint64_t>(link),
-                                     .disk_bytes_per_second = 100'000'000,
-                                     .core_bytes_per_second = 1'000'000'000,
-                                     .core_bytes_per_message = 100,
-                                     .slice_bytes = 4 * kKiB,
-                                     .cached = true}};
+  ClusterPlan plan = SlowLinks(churn.machines, static_cast<uint64_t>(link));
+  plan.worker_memory_bytes = 32'000'000;
+  return plan;
 }
 
 class SpotFleet {
@@ -113,6 +108,15 @@ class SpotFleet {
       for (const size_t machine : machines) ++held[machine];
       if (machines.size() == 1) ++last_copies[*machines.begin()];
     }
+    std::map<size_t, std::pair<uint64_t, uint64_t>> percent_in_and_out;
+    for (const size_t machine : std::views::keys(held)) {
+      Hardware& hardware = *cluster_->machines[machine].hardware;
+      const auto percent = [&](Device& link) {
+        return 100 * std::exchange(link.bytes_served, 0) / hardware.speeds.link_bytes_per_second;
+      };
+      percent_in_and_out[machine] = {percent(hardware.link_in), percent(hardware.link_out)};
+    }
+    cluster_->world.Log("churn", "links_busy", fmt::format("{}", percent_in_and_out));
     cluster_->world.Log("churn", "blocks_by_copies", fmt::format("{}", blocks));
     cluster_->world.Log("churn", "blocks_by_machine",
                         fmt::format("{}, last copies {}", held, last_copies));
@@ -120,9 +124,31 @@ class SpotFleet {
 
   void Join() { staying_.push_back(&cluster_->AddMachine()); }
 
+  [[nodiscard]] size_t PlaceOfVictim() const {
+    if (churn_->victim == Victim::kRandom) return cluster_->world.dice().Below(staying_.size());
+    const Places places = PlacesOf(*cluster_, kBlocks);
+    const auto index_of = [&](const Machine* machine) -> size_t {
+      const auto is_it = [&](const Machine& one) { return &one == machine; };
+      return std::ranges::find_if(cluster_->machines, is_it) - cluster_->machines.begin();
+    };
+    const auto last_and_all = [&](const Machine* machine) {
+      const size_t index = index_of(machine);
+      std::pair<size_t, size_t> copies;
+      for (const auto& [path, holders] : places) {
+        copies.first += holders.size() == 1 ? holders.count(index) : 0;
+        copies.second += holders.count(index);
+      }
+      return copies;
+    };
+    const auto victim = churn_->victim == Victim::kOldest
+                            ? std::ranges::min_element(staying_, {}, index_of)
+                            : std::ranges::max_element(staying_, {}, last_and_all);
+    return victim - staying_.begin();
+  }
+
   // Returns the machine that is to go.
   Machine& Replace() {
-    std::swap(staying_[cluster_->world.dice().Below(staying_.size())], staying_.back());
+    std::swap(staying_[PlaceOfVictim()], staying_.back());
     Machine& machine = *staying_.back();
     staying_.pop_back();
     Join();
@@ -153,6 +179,17 @@ Task<> Perform(const Churn& churn, ChurnOutcome& outcome, Cluster& cluster, ApiC
 }
 
 }  // namespace
+
+ClusterPlan SlowLinks(uint32_t machines, uint64_t link_bytes_per_second) {
+  return {.machines = machines,
+          .worker_memory_bytes = 23'000'000,
+          .hardware = HardwareSpeeds{.link_bytes_per_second = link_bytes_per_second,
+                                     .disk_bytes_per_second = 100'000'000,
+                                     .core_bytes_per_second = 1'000'000'000,
+                                     .core_bytes_per_message = 100,
+                                     .slice_bytes = 4 * kKiB,
+                                     .cached = true}};
+}
 
 ChurnOutcome PlayChurn(const Churn& churn) {
   ChurnOutcome outcome;

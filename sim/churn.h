@@ -7,14 +7,22 @@
 #include <string>
 
 #include "runtime/io/host.h"
+#include "sim/scenario.h"
 
 namespace eshuf::sim {
+
+enum class Victim : uint8_t {
+  kRandom,
+  kOldest,
+  kWorst,  // The machine with the most last copies, or else with the most blocks.
+};
 
 // A gap of 0 means never. A new machine joins for each one that leaves or is lost.
 struct Churn {
   Duration notice_gap{};
   Duration loss_gap{};
   Duration join_gap{};  // Of further machines.
+  Victim victim = Victim::kRandom;
   Duration notice = 30s;
   Duration length = 120s;
   uint32_t machines = 12;
@@ -41,5 +49,8 @@ struct ChurnOutcome {
 };
 
 ChurnOutcome PlayChurn(const Churn& churn);
+
+// Small workers, of whose hardware only the links bind.
+ClusterPlan SlowLinks(uint32_t machines = 12, uint64_t link_bytes_per_second = 200'000);
 
 }  // namespace eshuf::sim

@@ -3,6 +3,8 @@
 #include <CLI/CLI.hpp>
 #include <array>
 #include <cstdio>
+#include <map>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -48,6 +50,10 @@ int Main(int argc, char** argv) {
   app.add_option("--blocks", churn.blocks, "Of all datasets together");
   app.add_option("--datasets", counts_of_datasets);
   app.add_option("--seed", churn.seed);
+  const std::map<std::string, Victim> victims{
+      {"random", Victim::kRandom}, {"oldest", Victim::kOldest}, {"worst", Victim::kWorst}};
+  app.add_option("--victim", churn.victim, "Which machine goes")
+      ->transform(CLI::CheckedTransformer(victims));
   app.add_flag("--jobs", churn.beside_jobs, "Shuffle one epoch after another meanwhile");
   app.add_flag("!--remove-epochs", churn.keeps_epochs, "Remove each one after its commit");
   app.add_option("--only", only, "The seconds between notices, losses and joins; prints the log")

@@ -4,6 +4,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <iterator>
@@ -122,67 +123,42 @@ Task<> DrainBesideLargeJobs(Cluster& cluster, ApiClient& api) {
   EXPECT_EQ(FewestCopies(cluster), 3);
 }
 
-ClusterPlan SlowLinks() {
-  return {.machines = 12,
-          .worker_memory_bytes = 23'000'000,
-          .hardware = HardwareSpeeds{.link_bytes_per_second = 200'000,
-                                     .disk_bytes_per_second = 100'000'000,
-                                     .core_bytes_per_second = 1'000'000'000,
-                                     .core_bytes_per_message = 100,
-                                     .slice_bytes = 4 * kKiB,
-                                     .cached = true}};
-}
-
 TEST(Churn, ADrainEndsWhileOtherEpochsLackTheirSpares) {
   EXPECT_EQ(Play(1, SlowLinks(), DrainBesideLargeJobs).violation, "");
 }
 
-uint64_t Pauses(Cluster& cluster) {
-  const Counts& counts = cluster.world.outcome().counts;
-  return counts.contains("jobs_paused") ? counts.at("jobs_paused") : 0;
-}
-
 Task<> Shuffle(ApiClient& api) { co_await TimeJob(api, "data", "1"); }
 
-Task<nlohmann::json> StatusOfOnlyJob(ApiClient& api) {
-  const nlohmann::json jobs = co_await api.Get("/v1/jobs");
-  co_return co_await api.Get("/v1/jobs/" + jobs.at("jobs").at(0).at("job").get<std::string>());
+size_t LastCopies(const Cluster& cluster) {
+  const auto is_last = [](const auto& block) { return block.second.size() == 1; };
+  return std::ranges::count_if(PlacesOf(cluster, kBlocks), is_last);
 }
 
-// Returns whether the only job has got on meanwhile.
-Task<bool> GetsOn(Cluster& cluster, ApiClient& api, Duration time) {
-  const double before = (co_await StatusOfOnlyJob(api)).at("progress");
-  co_await cluster.client.Sleep(time);
-  co_return (co_await StatusOfOnlyJob(api)).at("progress") > before;
-}
+constexpr uint64_t kRescueLinkBytesPerSecond = 80'000;
 
+// One machine is left with the last copy of every block, and with the runs of a job.
 Task<> LoseTwoInTurn(bool restarts_coordinators, Cluster& cluster, ApiClient& api) {
-  co_await AddDataset(api, "data", 12'000'000, 200);
+  constexpr uint64_t kBytes = 12'000'000;
+  co_await AddDataset(api, "data", kBytes, 200);
+  const size_t block_bytes = kBytes / PlacesOf(cluster, kBlocks).size();
   TaskGroup job(cluster.client);
   job.Spawn(Shuffle(api));
   for (size_t machine = 0; machine < 2; ++machine) {
     co_await cluster.client.Sleep(7s);
-    EXPECT_EQ(Pauses(cluster), 0);
     Destroy(cluster, machine);
     cluster.AddMachine();
   }
-  co_await cluster.client.Sleep(10s);  // The open pulls end.
-  EXPECT_FALSE(co_await GetsOn(cluster, api, 10s));
-  EXPECT_EQ(FewestCopies(cluster), 1);
-  EXPECT_EQ((co_await StatusOfOnlyJob(api)).value("waiting_for", ""),
-            "the healer's copies, since machines keep vanishing");
+  co_await cluster.client.Sleep(10s);
   if (restarts_coordinators) RestartCoordinators(cluster);
-  // The pause ends within a minute, although the last copies take longer.
-  co_await cluster.client.Sleep(kRestartMax - 20s);
-  EXPECT_TRUE(co_await GetsOn(cluster, api, 20s));
-  EXPECT_EQ(FewestCopies(cluster), 1);
+  co_await cluster.client.Sleep(20s);  // The open pulls end.
+  const size_t before = LastCopies(cluster);
+  co_await cluster.client.Sleep(60s);
+  EXPECT_GT((before - LastCopies(cluster)) * block_bytes, 60 * kRescueLinkBytesPerSecond * 8 / 10);
   co_await job.Join();
 }
 
-TEST(Churn, LossesInTurnPauseALargeJobForTheLastCopies) {
-  ClusterPlan plan = SlowLinks();
-  plan.machines = 3;
-  plan.hardware->link_bytes_per_second = 80'000;
+TEST(Churn, LastCopiesTakeTheirHoldersLinkFromALargeJob) {
+  const ClusterPlan plan = SlowLinks(3, kRescueLinkBytesPerSecond);
   for (const bool restarts : {false, true}) {
     EXPECT_EQ(Play(1, plan, std::bind_front(LoseTwoInTurn, restarts)).violation, "");
   }
@@ -199,9 +175,10 @@ Task<> RestartEachAndLoseOne(Cluster& cluster, ApiClient& api) {
     co_await cluster.client.Sleep(2s);
   }
   Destroy(cluster, 4);
+  const size_t jobs_before = (co_await api.Get("/v1/jobs")).at("jobs").size();
   co_await cluster.client.Sleep(2 * kRestartMax);
   EXPECT_EQ(FewestCopies(cluster), 3);
-  EXPECT_EQ(Pauses(cluster), 0);
+  EXPECT_GT((co_await api.Get("/v1/jobs")).at("jobs").size(), jobs_before + 1);
 }
 
 TEST(Churn, RestartsAndOneLossPauseNoJob) {

@@ -104,7 +104,7 @@ Task<> TimeUnevenCaches(bool driver_dies, double& seconds, Cluster& cluster, Api
   seconds = co_await TimeMixture(api, {"large", "small"}, "1");
 }
 
-double SecondsBesideADrain(bool driver_dies) {
+double SecondsBesideADrain(uint64_t seed, bool driver_dies) {
   ClusterPlan plan = BedNamed("large").cluster;
   plan.machines = 5;
   plan.worker_memory_bytes = 32'000'000;
@@ -112,7 +112,7 @@ double SecondsBesideADrain(bool driver_dies) {
   plan.hardware->disk_bytes_per_second = 100'000'000;
   double seconds = 0;
   Outcome outcome =
-      Play(1, plan, std::bind_front(TimeUnevenCaches, driver_dies, std::ref(seconds)));
+      Play(seed, plan, std::bind_front(TimeUnevenCaches, driver_dies, std::ref(seconds)));
   EXPECT_EQ(outcome.violation, "");
   EXPECT_EQ(outcome.counts["job_in_waves"], driver_dies ? 2 : 1);
   return seconds;
@@ -120,9 +120,12 @@ double SecondsBesideADrain(bool driver_dies) {
 
 // Expected to fail, see journal/bugs/jobs/crawl-after-a-takeover.md.
 TEST(OpenBug, ATakeoverBesideADrainDoesNotSlowAJobOnCaches) {
-  const double alone = SecondsBesideADrain(/*driver_dies=*/false);
-  const double seconds = SecondsBesideADrain(/*driver_dies=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(seconds, 1.5 * alone), "seconds");
+  double slowdown = 0;
+  for (uint64_t seed = 1; seed <= 8 && slowdown < 1.5; ++seed) {
+    const double alone = SecondsBesideADrain(seed, /*driver_dies=*/false);
+    slowdown = SecondsBesideADrain(seed, /*driver_dies=*/true) / alone;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(slowdown, 1.5), "slowdown");
 }
 
 }  // namespace

@@ -26,6 +26,9 @@ inline constexpr Duration kReviewInterval = kFastPoll;
 // A source holds a pull of runs that are not made yet for this long.
 inline constexpr Duration kRunWait = 2 * kDeadAfter / 5;
 
+// A source says this often that a job's pull or copy still waits for the healer's copies.
+inline constexpr Duration kYieldNoticePeriod = kHeartbeatInterval;
+
 // Each end of a pull gives it up once no byte has moved for this long.
 inline constexpr Duration kPullTimeout = kTransferTimeout;
 

@@ -18,6 +18,21 @@ constexpr Duration kStallTimeout = 3 * kPingTimeout / 2;
 // A blob takes several syncs, and a disk counts as failing only once one takes 10 s.
 constexpr Duration kPutTimeout = 4 * kDiskTestMax;
 
+pb::ReadBlob RequestFor(const pb::Blob& blob, uint64_t offset, uint64_t size) {
+  pb::ReadBlob request;
+  *request.mutable_blob() = blob;
+  request.set_offset(offset);
+  request.set_size(size);
+  return request;
+}
+
+Task<RpcClient::Call> Open(RpcClient& rpc, pb::Peer worker, pb::ReadBlob request,
+                           Duration timeout) {
+  RpcClient::Call call = co_await rpc.Open(std::move(worker), timeout);
+  co_await call->Send(request);
+  co_return call;
+}
+
 }  // namespace
 
 Task<> PutRemoteBlob(RpcClient& rpc, pb::Peer worker, const pb::Blob& blob,
@@ -59,17 +74,8 @@ void RequireReadable(const Caller& caller, const pb::Blob& blob) {
 }
 
 Task<RpcClient::Call> OpenRemoteBlob(RpcClient& rpc, pb::Peer worker, const pb::Blob& blob,
-                                     uint64_t offset, uint64_t size, Duration timeout, bool is_step,
-                                     Duration slack) {
-  pb::ReadBlob request;
-  *request.mutable_blob() = blob;
-  request.set_offset(offset);
-  request.set_size(size);
-  request.set_is_step(is_step);
-  request.set_slack_ms(slack / 1ms);
-  RpcClient::Call call = co_await rpc.Open(std::move(worker), timeout);
-  co_await call->Send(request);
-  co_return call;
+                                     uint64_t offset, uint64_t size, Duration timeout) {
+  return Open(rpc, std::move(worker), RequestFor(blob, offset, size), timeout);
 }
 
 RemoteBlobStream::RemoteBlobStream(RpcClient& rpc, pb::Blob blob, std::vector<pb::Peer> holders,
@@ -83,21 +89,47 @@ RemoteBlobStream::RemoteBlobStream(RpcClient& rpc, pb::Blob blob, std::vector<pb
       offset_(offset),
       left_(size) {}
 
-// Shortens `into` to what has come. The call is kept only if it has served.
-Task<> RemoteBlobStream::NextFrom(const pb::Peer& holder, Duration timeout, std::span<char>& into) {
+// Takes the call that is open, or else opens one. The caller puts it back only if it has served.
+Task<RpcClient::Call> RemoteBlobStream::CallTo(const pb::Peer& holder, Duration timeout) {
   std::optional<RpcClient::Call> call = std::exchange(call_, std::nullopt);
   if (const std::optional<Error> failure = std::exchange(failure_, {})) throw Error(*failure);
-  if (!call) {
-    asked_ = step_bytes_ ? std::min(left_, step_bytes_()) : left_;
-    call.emplace(co_await OpenRemoteBlob(*rpc_, holder, blob_, offset_, asked_, timeout,
-                                         step_bytes_ != nullptr, slack_));
-  }
-  into = into.first((co_await call->channel().ReceiveFrame(into)).size());
+  if (call) co_return std::move(*call);
+  asked_ = step_bytes_ ? std::min(left_, step_bytes_()) : left_;
+  pb::ReadBlob request = RequestFor(blob_, offset_, asked_);
+  request.set_is_step(step_bytes_ != nullptr);
+  request.set_slack_ms(slack_ / 1ms);
+  request.set_link_class(link_class_);
+  co_return co_await Open(*rpc_, holder, std::move(request), timeout);
+}
+
+Task<> RemoteBlobStream::AwaitBytesFrom(const pb::Peer& holder, Duration timeout) {
+  RpcClient::Call call = co_await CallTo(holder, timeout);
+  co_await call->PeekType();
+  call_ = std::move(call);
+}
+
+Task<> RemoteBlobStream::AwaitBytes() {
+  if (left_ == 0 || call_) co_return;
+  co_await failover_.Run(std::bind_front(&RemoteBlobStream::AwaitBytesFrom, this));
+}
+
+// Shortens `into` to what has come.
+Task<> RemoteBlobStream::NextFrom(const pb::Peer& holder, Duration timeout, std::span<char>& into) {
+  RpcClient::Call call = co_await CallTo(holder, timeout);
+  into = into.first((co_await call->ReceiveFrame(into)).size());
   offset_ += into.size();
   left_ -= into.size();
   asked_ -= into.size();
-  if (asked_ == 0) co_return call->Finish();
-  call_ = std::move(call);
+  if (asked_ > 0) {
+    call_ = std::move(call);
+    co_return;
+  }
+  // A holder that has stopped waiting for the acknowledgement has sent good bytes all the same.
+  const pb::Empty acknowledgement;
+  if (link_class_ != pb::LINK_UNSHARED) {
+    if (!(co_await Try(call->Send(acknowledgement))).ok()) co_return;
+  }
+  call.Finish();
 }
 
 Task<std::string_view> RemoteBlobStream::Next(std::span<char> into) {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "cluster/protocol/ids.h"
+#include "cluster/protocol/link_class.pb.h"
 #include "cluster/protocol/stored.pb.h"
 #include "cluster/store/failover.h"
 #include "runtime/base/task.h"
@@ -37,8 +38,7 @@ void RequireReadable(const Caller& caller, const pb::Blob& blob);
 
 // One call for bytes [offset, offset + size) of a blob, which then come as frames.
 Task<RpcClient::Call> OpenRemoteBlob(RpcClient& rpc, pb::Peer worker, const pb::Blob& blob,
-                                     uint64_t offset, uint64_t size, Duration timeout,
-                                     bool is_step = false, Duration slack = {});
+                                     uint64_t offset, uint64_t size, Duration timeout);
 
 // Bytes [offset, offset + size) of a blob, from the first of `holders` that has them.
 // If a connection or a holder fails part-way, the next one goes on from there. All its waits, and
@@ -61,10 +61,20 @@ class RemoteBlobStream {
   // Asks for no more than `bytes()` at a time, so that no more are on their way.
   void GoInSteps(std::function<uint64_t()> bytes) { step_bytes_ = std::move(bytes); }
 
+  // Tells the holders how the bytes share their links.
+  void set_link_class(pb::LinkClass link_class) { link_class_ = link_class; }
+
+  // Asks a holder unless one is sending already, and returns once its bytes begin to arrive. It
+  // needs no buffer for that wait. Throws as Next does.
+  Task<> AwaitBytes();
+  [[nodiscard]] bool is_arriving() const { return call_.has_value(); }
+
   // How many of the first holders it has given up.
   [[nodiscard]] size_t holders_failed() const { return failover_.holders_failed(); }
 
  private:
+  Task<RpcClient::Call> CallTo(const pb::Peer& holder, Duration timeout);
+  Task<> AwaitBytesFrom(const pb::Peer& holder, Duration timeout);
   Task<> NextFrom(const pb::Peer& holder, Duration timeout, std::span<char>& into);
 
   RpcClient* rpc_;
@@ -75,6 +85,7 @@ class RemoteBlobStream {
   uint64_t left_;
   uint64_t asked_ = 0;  // Of those, in the present call.
   std::function<uint64_t()> step_bytes_;
+  pb::LinkClass link_class_ = pb::LINK_UNSHARED;
   std::optional<RpcClient::Call> call_;
   std::optional<Error> failure_;  // Of that call, if Next has not met it yet.
 };

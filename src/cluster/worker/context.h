@@ -9,6 +9,7 @@
 #include "cluster/protocol/worker_state.h"
 #include "cluster/store/blob_store.h"
 #include "cluster/worker/coordinator_link.h"
+#include "cluster/worker/link_share.h"
 #include "runtime/base/memory.h"
 #include "runtime/base/tally.h"
 #include "runtime/io/disk.h"
@@ -59,6 +60,9 @@ struct WorkerContext {
   WorkerId id;
   uint64_t incarnation;
   std::string secret;
+
+  LinkShare link_in{host};
+  LinkShare link_out{host};
 
   [[nodiscard]] uint64_t state() const { return StateOf(incarnation, blobs.blobs_damaged()); }
 };

@@ -39,8 +39,6 @@ void CoordinatorLink::NoteAccepted(size_t index, const pb::HeartbeatReply& reply
   score_.RaiseTo(reply.score(), host.Now());
   if (reply.has_disk_share_kept()) disk_share_kept_ = reply.disk_share_kept();
   if (reply.make_way()) make_way_until_ = host.Now() + (2 * kHeartbeatInterval);
-  if (reply.rescues()) rescues_until_ = host.Now() + (2 * kHeartbeatInterval);
-  if (reply.pauses_jobs()) jobs_paused_until_ = host.Now() + (2 * kHeartbeatInterval);
   if (const int64_t time = reply.unix_seconds(); time != 0) {
     clock_offsets_[index] = (time * 1s) - host.Now().time_since_epoch();
   }

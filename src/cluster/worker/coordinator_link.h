@@ -55,10 +55,6 @@ class CoordinatorLink {
   // Whether a coordinator says that small jobs are arriving among large ones.
   [[nodiscard]] bool MustMakeWay() const { return rpc_->host().Now() < make_way_until_; }
 
-  // Whether jobs must leave most of the links to the healer, or all. See HeartbeatReply.
-  [[nodiscard]] bool RescuesGoOn() const { return rpc_->host().Now() < rescues_until_; }
-  [[nodiscard]] bool JobsArePaused() const { return rpc_->host().Now() < jobs_paused_until_; }
-
   // See HeartbeatReply. Any thread may ask.
   [[nodiscard]] double disk_share_kept() const { return disk_share_kept_; }
 
@@ -81,8 +77,6 @@ class CoordinatorLink {
   std::set<size_t> refusing_;
   bool is_duplicate_ = false;
   Instant make_way_until_;
-  Instant rescues_until_;
-  Instant jobs_paused_until_;
   Score score_;
   std::atomic<double> disk_share_kept_ = 0;
   std::vector<Duration> clock_offsets_;  // Each coordinator's Unix time less our Now().

@@ -45,12 +45,14 @@ Urgency Agenda::UrgencyOf(Holding holding) const {
   Urgency urgency = finding.put_off.value_or(is_epoch ? Urgency::kLargeEpoch : Urgency::kDataset);
   if (finding.holds_up_a_drain) urgency = std::min(urgency, Urgency::kDrain);
   if (!finding.holders_have_changed()) return urgency;
-  Urgency worst = Urgency::kDrain;
-  if (finding.fewest_copies <= finding.holders_changed_) {
+  Urgency worst = is_epoch ? Urgency::kSegment : Urgency::kDataset;
+  if (finding.news_.is_pressing) worst = Urgency::kDrain;
+  const size_t changed = finding.news_.changed.size();
+  if (finding.fewest_copies <= changed) {
     worst = is_epoch ? Urgency::kLeavingSegment : Urgency::kLeavingBlock;
     if (finding.is_cache) worst = Urgency::kLeavingCache;
-  } else if (!is_epoch && finding.fewest_copies == finding.holders_changed_ + 1) {
-    worst = Urgency::kLastCopy;
+  } else if (finding.fewest_copies == changed + 1 && (!is_epoch || finding.is_irreplaceable)) {
+    worst = is_epoch ? Urgency::kLastSegment : Urgency::kLastCopy;
   }
   return std::min(urgency, worst);
 }
@@ -85,21 +87,28 @@ void Agenda::Compare(const BlobSummary& blob_summary) {
   }
 }
 
-void Agenda::Reconsider(const std::function<size_t(Holding, const Finding&)>& count) {
+void Agenda::Reconsider(const std::function<HolderNews(Holding, const Finding&)>& news_of) {
   for (const Lane lane : {Lane::kSmall, Lane::kLargeDataset, Lane::kLargeEpoch}) {
     lines_[static_cast<size_t>(lane)].clear();
   }
   for (auto& [holding, finding] : findings_) {
-    const size_t changed = count(holding, finding);
-    finding.holders_changed_ += changed;
+    const HolderNews news = news_of(holding, finding);
+    finding.news_.changed.insert(news.changed.begin(), news.changed.end());
+    finding.news_.is_pressing |= news.is_pressing && !news.changed.empty();
     if (finding.due_ && !finding.busy_) Enqueue(holding, finding.listed.lane);
-    if (changed > 0) AskForLook(holding);
+    if (!news.changed.empty()) AskForLook(holding);
   }
 }
 
 bool Agenda::WaitsBefore(Lane lane, Urgency urgency) const {
   const auto& line = lines_[static_cast<size_t>(lane)];
   return !line.empty() && line.begin()->first.first < urgency;
+}
+
+bool Agenda::MustMakeWay(Holding holding, Urgency urgency) const {
+  const auto found = findings_.find(holding);
+  return found == findings_.end() || found->second.dropped_ ||
+         WaitsBefore(found->second.listed.lane, urgency);
 }
 
 // A line may still name a holding that has been served meanwhile.
@@ -110,7 +119,7 @@ bool Agenda::TryToBegin(Finding& finding, Lane lane) {
   } else {
     finding.answering_ = std::exchange(finding.due_, std::nullopt);
     finding.busy_ = finding.answering_.has_value();
-    if (finding.busy_) finding.holders_changed_ = 0;
+    if (finding.busy_) finding.news_ = {};
   }
   return finding.busy_;
 }

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <span>
@@ -33,6 +34,7 @@ struct Listed {
   Lane lane = Lane::kSmall;
   uint64_t bytes_without_spare = 0;
   uint32_t gave_way = 0;  // Each time, the segments that a job has made become leftovers.
+  bool is_in_place = false;
 };
 
 // When to try something again. The pause doubles each time.
@@ -47,6 +49,12 @@ struct Retry {
   [[nodiscard]] bool IsDue(Instant now) const { return at && now >= *at; }
 };
 
+// Which of a holding's holders have changed their state.
+struct HolderNews {
+  std::set<WorkerId> changed;
+  bool is_pressing = false;  // One of them drains, or losses pile up.
+};
+
 class Finding {
  public:
   [[nodiscard]] bool is_busy() const { return busy_; }
@@ -59,7 +67,7 @@ class Finding {
   }
   [[nodiscard]] bool is_due() const { return due_.has_value(); }
   [[nodiscard]] bool awaits_a_look() const { return due_ || answering_; }  // Or the end of one.
-  [[nodiscard]] bool holders_have_changed() const { return holders_changed_ > 0; }
+  [[nodiscard]] bool holders_have_changed() const { return !news_.changed.empty(); }
   // From when a blob is lost until all have been found. To a new healer, lost ones are only away.
   [[nodiscard]] bool IsDamaged(bool was_so) const {
     return (left.blobs_lost > 0 && (!source_will_do || source_is_gone)) ||
@@ -82,6 +90,8 @@ class Finding {
   size_t blobs = 0;
   size_t fewest_copies = 0;  // See HealingPlan.
   bool is_cache = false;
+  bool is_irreplaceable = false;       // See CopyCounts.
+  std::optional<Instant> short_since;  // Each look since then has found copies missing.
   bool holds_up_a_drain = false;
   int looks_that_only_listed = 0;   // In a row.
   std::optional<int64_t> revision;  // Of the record that it read.
@@ -91,8 +101,9 @@ class Finding {
   std::vector<OwnerId> sources;  // The datasets of an epoch that has lost segments.
 
   UnlistedCopies unlisted;
-  std::optional<Urgency> put_off;  // Of its next copy, if the last look made way for others.
-  Retry look;                      // While something is amiss.
+  std::shared_ptr<CopySpeeds> speeds;  // Of the last look, if that has put off its copies.
+  std::optional<Urgency> put_off;      // Of its next copy, if the last look made way for others.
+  Retry look;                          // While something is amiss.
   Retry rebuild;
   bool rebuild_has_failed = false;
   Retry reread;  // From its source.
@@ -114,7 +125,7 @@ class Finding {
 
   std::optional<uint64_t> due_;        // The number of the request that it is in line for.
   std::optional<uint64_t> answering_;  // The same for the look that is under way.
-  size_t holders_changed_ = 0;         // Since its last look began.
+  HolderNews news_;                    // Since its last look began.
   bool tidying_due_ = false;
   bool busy_ = false;
   bool dropped_ = false;
@@ -142,14 +153,17 @@ class Agenda {
   // Asks for a look at each holding whose blobs are not what an earlier look found.
   void Compare(const BlobSummary& blob_summary);
 
-  // Takes note that workers have changed. `count` says how many of a holding's holders have.
-  void Reconsider(const std::function<size_t(Holding, const Finding&)>& count);
+  // Takes note that workers have changed.
+  void Reconsider(const std::function<HolderNews(Holding, const Finding&)>& news_of);
 
   // That of the most urgent copy that the holding may need.
   [[nodiscard]] Urgency UrgencyOf(Holding holding) const;
 
   // Whether a holding that may need a more urgent copy waits in the lane.
   [[nodiscard]] bool WaitsBefore(Lane lane, Urgency urgency) const;
+
+  // Whether the holding is gone, or one that WaitsBefore such a copy is in its lane.
+  [[nodiscard]] bool MustMakeWay(Holding holding, Urgency urgency) const;
 
   // Whether a look that only rests in the lane would hold up a report, or an urgent copy.
   [[nodiscard]] bool IsPressed(Lane lane) const {

@@ -26,8 +26,11 @@ class AgendaTest : public testing::Test {
 
   void Add(Holding::Kind kind, uint64_t id) { agenda_.Note({kind, OwnerId(id)}, {}); }
 
-  void ChangeHolders(size_t count) {
-    agenda_.Reconsider([count](Holding, const Finding&) { return count; });
+  // Each call changes other workers.
+  void ChangeHolders(size_t count, bool is_pressing = true) {
+    HolderNews news{.is_pressing = is_pressing};
+    while (news.changed.size() < count) news.changed.emplace(++last_worker_);
+    agenda_.Reconsider([&news](Holding, const Finding&) { return news; });
   }
 
   std::vector<uint64_t> LookAtAll() {
@@ -42,6 +45,7 @@ class AgendaTest : public testing::Test {
 
   std::unique_ptr<RealHost> host_ = RealHost::Make();
   Agenda agenda_;
+  uint64_t last_worker_ = 0;
 };
 
 TEST_F(AgendaTest, NewEpochsDoNotPutOffTheCopiesOfOlderOnes) {
@@ -77,6 +81,23 @@ TEST_F(AgendaTest, AHoldingIsAsUrgentAsTheCopiesThatItMayHaveLost) {
     ChangeHolders(1);
     EXPECT_EQ(agenda_.UrgencyOf(dataset), urgency);
   }
+}
+
+TEST_F(AgendaTest, EpochsThatMayHaveLostASpareDoNotPutOffEachOthersRepairs) {
+  agenda_.Find({Holding::kEpoch, OwnerId(1)})->fewest_copies = 2;
+  const auto same_worker = [](Holding, const Finding&) { return HolderNews{{WorkerId(9)}}; };
+  agenda_.Reconsider(same_worker);  // It falls silent, and then its grace ends.
+  agenda_.Reconsider(same_worker);
+  EXPECT_FALSE(agenda_.WaitsBefore(Lane::kSmall, Urgency::kSegment));
+  EXPECT_TRUE(agenda_.WaitsBefore(Lane::kSmall, Urgency::kSmallEpoch));
+}
+
+TEST_F(AgendaTest, AnEpochThatCannotBeRebuiltMayBeDownToItsLastCopy) {
+  const Holding epoch{Holding::kEpoch, OwnerId(1)};
+  agenda_.Find(epoch)->fewest_copies = 2;
+  agenda_.Find(epoch)->is_irreplaceable = true;
+  ChangeHolders(1, /*is_pressing=*/false);
+  EXPECT_EQ(agenda_.UrgencyOf(epoch), Urgency::kLastSegment);
 }
 
 TEST_F(AgendaTest, ChangesThatKeepComingPassOverNoHolding) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <iterator>
+#include <memory>
 #include <ranges>
 #include <utility>
 #include <vector>
@@ -89,6 +90,14 @@ Task<> WhileListed(Healer& healer, Holding holding, Task<> work) {
   return Race(healer.coordinator.host, std::move(work), UntilDropped(healer, holding));
 }
 
+// Files in place may be changed or deleted at any time, without a sign.
+bool MayFailRebuilds(Agenda& agenda, const std::vector<OwnerId>& datasets) {
+  return std::ranges::any_of(datasets, [&](OwnerId id) {
+    const Finding* const dataset = agenda.Find({Holding::kDataset, id});
+    return dataset != nullptr && (dataset->listed.is_in_place || dataset->IsDamaged(false));
+  });
+}
+
 Task<Sight> SeeAndPlan(Healer& healer, Holding holding, HealingPlan& plan,
                        bool omits_overdue = false) {
   const Semaphore::Permit turn = co_await TurnBesideJoins(healer.coordinator, holding);
@@ -99,7 +108,8 @@ Task<Sight> SeeAndPlan(Healer& healer, Holding holding, HealingPlan& plan,
   if (const Finding* const finding = healer.agenda.Find(holding)) {
     std::ranges::copy(finding->unlisted.workers, std::back_inserter(scope.others));
   }
-  Sight sight = co_await See(healer.coordinator, holding, std::move(scope));
+  const auto may_fail_rebuilds = std::bind_front(MayFailRebuilds, std::ref(healer.agenda));
+  Sight sight = co_await See(healer.coordinator, holding, std::move(scope), may_fail_rebuilds);
   plan = co_await PlanHealing(healer.coordinator.host, sight);
   co_return sight;
 }
@@ -114,12 +124,6 @@ Task<uint64_t> Delete(CoordinatorContext& coordinator, Holding holding,
 Task<> ThrowOnceHoldersChange(Host& host, const Finding& finding) {
   while (!finding.holders_have_changed()) co_await host.Sleep(kReviewInterval);
   throw Error(ErrorKind::kUnavailable, "its holders have changed");
-}
-
-std::vector<OwnerId> SourcesOf(const Sight& sight) {
-  std::vector<OwnerId> datasets;
-  for (const auto& input : sight.inventory.job->datasets()) datasets.emplace_back(input.id());
-  return datasets;
 }
 
 // A holding whose document is lost has lost all that it lists.
@@ -146,12 +150,12 @@ Task<> ReadFromSource(CoordinatorContext& coordinator, const Sight& sight, bool&
 }
 
 // A store may take hours, or never answer, so this takes no turn from the looks.
-Task<> Reread(Healer& healer, Sight sight) {
+Task<> Reread(Healer& healer, std::shared_ptr<const Sight> sight) {
   Host& host = healer.coordinator.host;
-  const Holding holding = sight.holding;
+  const Holding holding = sight->holding;
   bool any = false;
   const Result<> read = co_await Try(
-      Race(host, ReadFromSource(healer.coordinator, sight, any), UntilDropped(healer, holding)));
+      Race(host, ReadFromSource(healer.coordinator, *sight, any), UntilDropped(healer, holding)));
   bool has_failed = !read.ok();
   if (has_failed) has_failed = !co_await IsRemoved(healer.coordinator, holding);
   healer.rereading.erase(holding);
@@ -166,20 +170,20 @@ Task<> Reread(Healer& healer, Sight sight) {
   healer.agenda.AskForLook(holding);
 }
 
-void BeginReread(Healer& healer, Finding& finding, Sight sight) {
-  if (finding.reread.at || healer.rereading.contains(sight.holding)) return;
+void BeginReread(Healer& healer, Finding& finding, std::shared_ptr<const Sight> sight) {
+  if (finding.reread.at || healer.rereading.contains(sight->holding)) return;
   if (healer.rereading.size() >= kRereadsAtOnce) return Postpone(healer, finding.reread);
-  healer.rereading.insert(sight.holding);
+  healer.rereading.insert(sight->holding);
   healer.rereads.Spawn(
       AtPriority(healer.coordinator.host, Priority::kBackground, Reread(healer, std::move(sight))));
 }
 
-Urgency UsualUrgency(const Sight& sight, Lane lane) {
+Urgency UsualUrgency(const Sight& sight, const HealingPlan& plan, Lane lane) {
   if (sight.holding.kind == Holding::kEpoch) {
+    if (plan.has_lost_copies) return Urgency::kSegment;
     return lane == Lane::kSmall ? Urgency::kSmallEpoch : Urgency::kLargeEpoch;
   }
-  if (sight.inventory.cached) return Urgency::kLeavingCache;
-  return sight.survey.losses_pile_up() ? Urgency::kDrain : Urgency::kDataset;
+  return sight.inventory.cached ? Urgency::kLeavingCache : Urgency::kDataset;
 }
 
 Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
@@ -193,7 +197,8 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
   Result<Sight> seen = co_await Try(SeeAndPlan(healer, holding, plan, omits_overdue));
   if (seen.Is(ErrorKind::kUnavailable))
     co_await CountLostDocuments(healer.coordinator, holding, finding);
-  const Sight& sight = seen.value();
+  const auto shared_sight = std::make_shared<const Sight>(std::move(seen.value()));
+  const Sight& sight = *shared_sight;
   const bool has_source = holding.kind != Holding::kEpoch && sight.inventory.has_source;
   finding.source_will_do = has_source && !finding.failing;
   finding.left = plan.left;
@@ -201,6 +206,9 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
   finding.seen_from = finding.begun;
   finding.fewest_copies = plan.fewest_copies;
   finding.is_cache = sight.inventory.cached;
+  finding.is_irreplaceable = sight.counts.irreplaceable;
+  finding.short_since = finding.short_since.value_or(finding.begun);
+  if (plan.left.copies_missing == 0) finding.short_since.reset();
   finding.holds_up_a_drain = std::ranges::any_of(
       plan.left.needed.workers,
       std::bind_front(&Membership::Drains, &healer.coordinator.fleet.membership));
@@ -215,7 +223,7 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
   }
   finding.stored_bytes.assign(plan.stored_bytes.begin(), plan.stored_bytes.end());
   finding.spared_bytes.assign(plan.spared_bytes.begin(), plan.spared_bytes.end());
-  finding.sources = plan.left.blobs_lost > 0 ? SourcesOf(sight) : std::vector<OwnerId>();
+  finding.sources = plan.left.blobs_lost > 0 ? sight.Sources() : std::vector<OwnerId>();
   if (plan.left.blobs_lost == 0) {
     finding.rebuild = finding.reread = {};
     finding.reread_has_failed = finding.source_is_gone = false;
@@ -223,7 +231,7 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
   if (holding.kind != Holding::kUpload && !sight.inventory.pointers.empty()) {
     finding.revision = sight.inventory.pointers.front().revision;
   }
-  const Urgency urgency = UsualUrgency(sight, finding.listed.lane);
+  const Urgency urgency = UsualUrgency(sight, plan, finding.listed.lane);
   if (holding.kind == Holding::kEpoch) healer.copier.RaiseBytesLost(plan.left.bytes_lost);
   // However often the workers change, no more than half of the time goes into seeing.
   const Instant earliest_end = host.Now() + (host.Now() - finding.begun);
@@ -231,10 +239,19 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
       .holders_have_changed =
           [&] { return host.Now() >= earliest_end && finding.holders_have_changed(); },
       .wait_before = std::bind_front(&Agenda::WaitsBefore, &healer.agenda, finding.listed.lane)};
-  const Rereplication rereplication =
-      co_await Rereplicate(healer.coordinator, healer.copier, sight, plan, urgency,
-                           std::move(rivals), finding.left, finding.unlisted);
+  const Repair repair{.coordinator = healer.coordinator,
+                      .copier = healer.copier,
+                      .standing = healer.standing,
+                      .sight = shared_sight,
+                      .plan = plan,
+                      .urgency = urgency,
+                      .rivals = std::move(rivals),
+                      .left = finding.left,
+                      .unlisted = finding.unlisted,
+                      .speeds = finding.speeds ? finding.speeds : std::make_shared<CopySpeeds>()};
+  const Rereplication rereplication = co_await Rereplicate(repair);
   finding.put_off = rereplication.put_off;
+  finding.speeds = finding.put_off ? repair.speeds : nullptr;
   finding.looks_that_only_listed =
       rereplication.only_listed ? finding.looks_that_only_listed + 1 : 0;
   const bool changed = rereplication.changed || rereplication.put_off;
@@ -246,7 +263,7 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
     if (!rearranges) finding.only_strays_on = sight.survey.holders();
   }
   if (!changed && has_source && plan.left.blobs_lost > 0) {
-    BeginReread(healer, finding, std::move(seen.value()));
+    BeginReread(healer, finding, shared_sight);
   }
 }
 
@@ -355,7 +372,7 @@ Task<> RearrangeAndDelete(Healer& healer, Holding holding, Finding& finding) {
   const bool must_move = moves != Moves::kNone || vacates;
   const bool is_read = co_await HasSurplusInUse(coordinator.catalog, sight, plan, must_move);
   const bool leans = plan.has_surplus_copies && !LacksRoomForBlocks(coordinator) &&
-                     (is_read || healer.agenda.AnyOf(SourcesOf(sight), lacks_copies));
+                     (is_read || healer.agenda.AnyOf(sight.Sources(), lacks_copies));
   uint64_t moved = 0;
   if (!leans && (must_move || MustRearrange(healer, finding, plan))) {
     Rearrangement wanted{moves, MustRegroup(healer, finding, plan), vacates, fleet_has_changed};

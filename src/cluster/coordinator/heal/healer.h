@@ -48,6 +48,7 @@ struct Healer {
   Agenda agenda;
   BlobSummary blob_summary;
   Copier copier{coordinator.fleet};
+  StandingQueues standing{coordinator.host, std::bind_front(&Agenda::MustMakeWay, &agenda)};
   Balance balance{coordinator.fleet.membership};
   std::set<JobId> rebuilding;
   std::set<Holding> rereading;

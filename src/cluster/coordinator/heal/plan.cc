@@ -138,6 +138,7 @@ Task<HealingPlan> PlanHealing(Host& host, const Sight& sight) {
     if (const std::optional<size_t> level = LevelOf(blob, copies, sight.counts)) {
       Count(group, copies, sight.counts, plan.left);
       plan.to_rereplicate[*level] += group.blobs;
+      plan.has_lost_copies |= std::cmp_less(copies.good.size(), blob.holders_size());
     } else if (std::cmp_equal(copies.good.size(), blob.holders_size())) {  // It has no surplus.
       CountSharing(sight, copies, group.blobs, plan);
       if (sight.set_size() > 1) sets.insert(HashOfMachines(sight.survey.LocationsOf(copies.good)));

@@ -53,6 +53,7 @@ struct HealingPlan {
   // How many blobs lack copies or are wrongly listed, by LevelOf.
   std::array<uint64_t, kLevels> to_rereplicate{};
   size_t fewest_copies = SIZE_MAX;   // The good ones of any blob that can be read.
+  bool has_lost_copies = false;      // Some blob lacks one that it had, and not just its spare.
   std::set<std::string> to_save;     // Documents are not copied, but saved anew.
   bool document_is_leaving = false;  // Only draining workers have one of those.
 

@@ -19,9 +19,8 @@ Task<> AskForPage(RpcClient& rpc, const Member& worker, const pb::TakeStock& req
   page = co_await rpc.Ask<pb::StockPage>(worker.peer(), request, kCallTimeout);
 }
 
-void NoteMachines(const Membership& membership, Sight& sight) {
+void NoteMachines(const Membership& membership, bool irreplaceable, Sight& sight) {
   const Inventory& inventory = sight.inventory;
-  const bool irreplaceable = sight.holding.kind != Holding::kEpoch;  // A source may have changed.
   sight.counts = {.wanted = inventory.copies,
                   .owed = membership.CopiesOwed(inventory.copies),
                   .possible = membership.CopiesPossible(inventory.copies),
@@ -83,6 +82,12 @@ const BlobSummary::Owner& BlobSummary::Of(OwnerId owner) const {
   return found == owners_.end() ? kNowhere : found->second;
 }
 
+std::vector<OwnerId> Sight::Sources() const {
+  std::vector<OwnerId> datasets;
+  for (const auto& input : inventory.job->datasets()) datasets.emplace_back(input.id());
+  return datasets;
+}
+
 bool Sight::SharesRacks(const std::vector<WorkerId>& holders) const {
   return CountRacks(survey.LocationsOf(holders)) < std::min(holders.size(), racks.size());
 }
@@ -91,11 +96,15 @@ bool Sight::CanSpread(const std::vector<WorkerId>& holders) const {
   return SharesRacks(holders) && CopiesApart(survey.LocationsOf(holders), racks) < holders.size();
 }
 
-Task<Sight> See(CoordinatorContext& coordinator, Holding holding, SurveyScope scope) {
+Task<Sight> See(CoordinatorContext& coordinator, Holding holding, SurveyScope scope,
+                std::function<bool(const std::vector<OwnerId>&)> may_fail_rebuilds) {
   Sight sight{.holding = holding, .inventory = co_await FindInventory(coordinator, holding)};
   Membership& membership = coordinator.fleet.membership;
   co_await membership.Settled();
-  NoteMachines(membership, sight);
+  // Even a cache counts as such, since its source may have changed.
+  const bool irreplaceable =
+      holding.kind != Holding::kEpoch || (may_fail_rebuilds && may_fail_rebuilds(sight.Sources()));
+  NoteMachines(membership, irreplaceable, sight);
   scope.owner = holding.owner;
   if (holding.kind == Holding::kUpload && !membership.maintenance().empty()) {
     // Its parts are joined only with all their copies.
@@ -106,7 +115,7 @@ Task<Sight> See(CoordinatorContext& coordinator, Holding holding, SurveyScope sc
   scope.document_counts = sight.document_counts;
   sight.survey =
       co_await Survey::Take(coordinator.fleet, sight.inventory.AllBlobs(), std::move(scope));
-  NoteMachines(membership, sight);
+  NoteMachines(membership, irreplaceable, sight);
   co_return sight;
 }
 

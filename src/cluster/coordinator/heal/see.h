@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <unordered_map>
 #include <vector>
 
@@ -54,6 +55,8 @@ struct Sight {
   RoomByRack racks;
   bool documents_need_leavers = false;  // See Headcount::CopiesWritable.
 
+  [[nodiscard]] std::vector<OwnerId> Sources() const;  // The datasets of an epoch.
+
   // See CopyWanted.
   [[nodiscard]] size_t set_size() const {
     return holding.kind == Holding::kEpoch ? 0 : counts.wanted;
@@ -64,7 +67,9 @@ struct Sight {
   [[nodiscard]] bool CanSpread(const std::vector<WorkerId>& holders) const;
 };
 
-// Throws as FindInventory does.
-Task<Sight> See(CoordinatorContext& coordinator, Holding holding, SurveyScope scope);
+// `may_fail_rebuilds` tells of an epoch's datasets whether it cannot rely on one of them. Throws as
+// FindInventory does.
+Task<Sight> See(CoordinatorContext& coordinator, Holding holding, SurveyScope scope,
+                std::function<bool(const std::vector<OwnerId>&)> may_fail_rebuilds = nullptr);
 
 }  // namespace eshuf

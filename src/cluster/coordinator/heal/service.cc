@@ -44,6 +44,7 @@ constexpr Duration kLopsidedPause = 6 * kUpkeepPeriod;
 constexpr Duration kQuietAfter = 6 * kUpkeepPeriod;
 // Between its passes, while large jobs keep running.
 constexpr Duration kRegroupingPause = 60 * kUpkeepPeriod;
+constexpr Duration kSparesWaitMax = kOutageTolerated;
 constexpr size_t kTroubledShownMax = 1000;
 
 // All that decides how a worker's copies count.
@@ -94,12 +95,11 @@ class Rounds {
     damaged_ = co_await ReadDamaged(*meta_);
     co_await RefreshSummary();
     co_await ListHoldings();
-    agenda_->Reconsider([](Holding, const Finding&) { return size_t{1}; });
+    agenda_->Reconsider([](Holding, const Finding&) { return HolderNews{{WorkerId()}, true}; });
     TaskGroup tasks(*host_);
     tasks.Spawn(Repeat(kBoardPeriod / 2, [this] { return FollowJobs(); }));
     tasks.Spawn(Repeat(kTick, [this] { return FollowCatalog(); }));
     tasks.Spawn(Repeat(kReviewInterval, [this] { return FollowHolders(); }));
-    tasks.Spawn(Repeat(kReviewInterval, [this] { return HoldBackJobs(); }));
     tasks.Spawn(Repeat(kTick, [this] { return FollowFleet(); }));
     tasks.Spawn(Repeat(kTick, [this] { return FollowSituation(); }));
     tasks.Spawn(Repeat(kTick, [this] { return drains_.Update(); }));
@@ -146,16 +146,8 @@ class Rounds {
     }
   }
 
-  // A loss counts for kRestartMax, so no rescue pauses jobs for longer without a further one.
-  Task<> HoldBackJobs() {
-    if (!healer_.copier.IsRescuing()) co_return;
-    membership_->MakeWayForRescues();
-    if (healer_.copier.MovesLastCopies() && LossesNeedAllLinks(*membership_, {}))
-      membership_->PauseJobsForRescues();
-  }
-
   // The spares of two epochs can wait for a pause between the jobs. If none comes, spares take as
-  // much of the links as they need, until they have nearly caught up.
+  // much of the links as they need, until they have nearly caught up. No epoch waits for long.
   [[nodiscard]] bool AreSparesBehind() const {
     uint64_t largest_job = 0;
     for (const auto& [id, job] : board_->jobs()) {
@@ -166,6 +158,7 @@ class Rounds {
     uint64_t of_one_epoch = 0;
     for (const auto& [holding, finding] : agenda_->all()) {
       if (holding.kind != Holding::kEpoch) continue;
+      if (finding.short_since && host_->Now() - *finding.short_since > kSparesWaitMax) return true;
       missing += finding.left.bytes_missing;
       of_one_epoch = std::max(of_one_epoch, finding.left.bytes_missing);
     }
@@ -232,7 +225,9 @@ class Rounds {
       if (set->contents().has_document()) {
         const bool small = set->contents().bytes() < kLargeBytes;
         note({Holding::kDataset, OwnerId(set->id())},
-             {set.revision, small ? Lane::kSmall : Lane::kLargeDataset});
+             {.version = set.revision,
+              .lane = small ? Lane::kSmall : Lane::kLargeDataset,
+              .is_in_place = set->contents().in_place()});
       } else if (set->state() == pb::DatasetRecord::UPLOADING) {
         const int64_t last_part = co_await LastPart(OwnerId(set->id()));
         const bool is_loading = loading.contains(OwnerId(set->id()));
@@ -281,30 +276,36 @@ class Rounds {
   Task<> FollowHolders() {
     const FleetState before = std::exchange(holders_state_, StateOfFleet());
     if (before == holders_state_) co_return;
+    const bool losses_pile_up = LossesPileUp(*membership_);
     agenda_->Reconsider([&](Holding holding, const Finding& finding) {
-      std::set<WorkerId> changed;
+      HolderNews news{.is_pressing = losses_pile_up};
       // The end of a grace changes nothing for a plan that is under way and waits for nobody.
       const bool awaits_none =
           finding.is_busy() && finding.seen_from == finding.begun && finding.left.copies_away == 0;
       const auto note = [&](WorkerId worker) {
         Standing was = before.Of(worker);
         if (awaits_none) was.graces_over = holders_state_.Of(worker).graces_over;
-        if (was != holders_state_.Of(worker)) changed.insert(worker);
+        if (was == holders_state_.Of(worker)) return;
+        news.changed.insert(worker);
+        news.is_pressing |= membership_->Drains(worker);
       };
       std::ranges::for_each(std::views::keys(finding.stored_bytes), note);
       std::ranges::for_each(healer_.blob_summary.Of(holding.owner).workers, note);
-      return changed.size();
+      return news;
     });
   }
 
   // A worker may have got its first copies of a holding just before its drain began.
   void NoteNewDrainingHolders(const BlobSummary& before) {
-    agenda_->Reconsider([&](Holding holding, const Finding& /*finding*/) -> size_t {
-      const auto is_new = [&](WorkerId worker) {
-        return membership_->Drains(worker) &&
-               std::ranges::count(before.Of(holding.owner).workers, worker) == 0;
-      };
-      return std::ranges::count_if(healer_.blob_summary.Of(holding.owner).workers, is_new);
+    agenda_->Reconsider([&](Holding holding, const Finding& /*finding*/) {
+      HolderNews news{.is_pressing = true};
+      for (const WorkerId worker : healer_.blob_summary.Of(holding.owner).workers) {
+        if (membership_->Drains(worker) &&
+            std::ranges::count(before.Of(holding.owner).workers, worker) == 0) {
+          news.changed.insert(worker);
+        }
+      }
+      return news;
     });
   }
 

@@ -123,19 +123,11 @@ void Membership::Admit(const Member& member, bool moves) {
   Changed();
 }
 
-void Membership::PauseJobsForRescues() {
-  if (host_->Now() >= std::exchange(jobs_paused_until_, rescues_until_)) {
-    host_->Log("jobs_paused", "machines keep vanishing, so large jobs wait for the new copies");
-  }
-}
-
 pb::HeartbeatReply Membership::ReplyTo(const Member& member) {
   pb::HeartbeatReply reply;
   reply.set_unix_seconds(clock_.IfKnown().value_or(0));
   reply.set_cluster(folders_.own().id);
   reply.set_make_way(host_->Now() < make_way_until_);
-  reply.set_rescues(host_->Now() < rescues_until_);
-  reply.set_pauses_jobs(host_->Now() < jobs_paused_until_);
   if (room_kept_) {
     const auto disk_bytes = static_cast<double>(member.heartbeat.disk_total_bytes());
     reply.set_disk_share_kept(

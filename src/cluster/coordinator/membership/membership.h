@@ -168,12 +168,6 @@ class Membership {
   // Has all workers keep their links' queues short for a few seconds, since more may follow.
   void MakeWayForSmallJob() { make_way_until_ = host_->Now() + (4 * kHeartbeatInterval); }
 
-  // Keeps the queues short for the healer's copies, for longer than the pause between its plans.
-  void MakeWayForRescues() { rescues_until_ = host_->Now() + (6 * kHeartbeatInterval); }
-
-  // Has large jobs stand still for as long as MakeWayForRescues has last asked.
-  void PauseJobsForRescues();
-
   // Large jobs can delay a disk's test, so while they run a stalled disk gets a longer grace.
   void set_large_jobs_run(bool run) { large_jobs_run_ = run; }
 
@@ -207,8 +201,6 @@ class Membership {
   Instant started_;
   ClusterClock clock_;
   Instant make_way_until_;
-  Instant rescues_until_;
-  Instant jobs_paused_until_;
   bool large_jobs_run_ = false;
   Members members_;
   boost::unordered_flat_map<uint64_t, const Member*> by_id_;  // A faster index of members_.

@@ -2,22 +2,21 @@
 
 #include <algorithm>
 #include <deque>
-#include <numeric>
+#include <ranges>
 #include <string_view>
+#include <tuple>
 #include <utility>
 
 #include "cluster/coordinator/replicas/held_blobs.h"
 #include "cluster/coordinator/replicas/overdue.h"
 #include "cluster/protocol/blobs.pb.h"
 #include "cluster/store/remote_blobs.h"
-#include "runtime/base/counted.h"
 #include "runtime/base/stride.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
 namespace {
 
-constexpr size_t kWidthMax = 8192;
 constexpr size_t kStepsAtATime = 512;
 constexpr size_t kHostsForEachTrickle = 32;
 constexpr size_t kDestinationsCompared = 16;
@@ -46,40 +45,59 @@ constexpr Duration kSlowReceiverRest = 2 * kFaultMemory / 3;
 // If more receivers seem slow, they were compared with copies that were unusually quick.
 constexpr size_t kMachinesForEachSlowOne = 4;
 
+// A worker counts as new while it stores less than its share divided by this.
+constexpr uint64_t kNewBelowAShareBy = 3;
+
 // Both ends of a copy may stall. Only a job waits for that.
 Duration TimeForStalls(Fleet fleet) { return fleet.is_for_job ? 2 * fleet.slack() : 0s; }
-
-size_t SendsAtOnce(const Member& worker, Urgency urgency) {
-  const uint64_t most =
-      urgency <= Urgency::kDataset ? kUrgentCopiesForEachLink : kCopiesForEachLink;
-  const uint64_t for_link = std::clamp<uint64_t>(
-      worker.heartbeat.memory_bytes() / kMemoryForEachCopy, kCopiesForEachLink, most);
-  return std::max<size_t>(2, for_link / std::max(worker.heartbeat.link_users(), 1U));
-}
 
 Task<> Ask(RpcClient& rpc, pb::Peer worker, const pb::CopyBlob& request, Duration timeout) {
   co_await rpc.Ask(std::move(worker), request, timeout);
 }
 
 std::pair<uint64_t, uint64_t> KeyOf(Cargo cargo) {
-  uint64_t marks = 0;
-  for (const pb::Blob& blob : cargo.blobs) marks += MarkOf(blob);
-  return {cargo.blobs.front().owner(), marks};
+  return {cargo.blobs.front().owner(), cargo.Mark()};
 }
 
 }  // namespace
 
+uint64_t Cargo::Mark() const {
+  uint64_t marks = 0;
+  for (const pb::Blob& blob : blobs) marks += MarkOf(blob);
+  return marks;
+}
+
+size_t SendsAtOnce(const Member& worker, Urgency urgency) {
+  const uint64_t most =
+      urgency <= Urgency::kSegment ? kUrgentCopiesForEachLink : kCopiesForEachLink;
+  const uint64_t for_link = std::clamp<uint64_t>(
+      worker.heartbeat.memory_bytes() / kMemoryForEachCopy, kCopiesForEachLink, most);
+  return std::max<size_t>(2, for_link / std::max(worker.heartbeat.link_users(), 1U));
+}
+
 Task<> CopyBatch::Watch() {
   do {
-    co_await host_->Sleep(kWatchPause);
+    co_await host_->Sleep(kReviewInterval);
     called_off_ |= is_outdated_();
   } while (!called_off_);
   while (under_way_ > 0) co_await host_->Sleep(kWatchPause);
 }
 
+size_t Copier::Gate::RunningUpTo(Urgency urgency) const {
+  return std::distance(running.begin(), running.upper_bound(urgency));
+}
+
+bool Copier::Gate::HasRoomFor(Urgency urgency, bool fills_gaps) const {
+  if (urgency <= Urgency::kLastSegment) return RunningUpTo(urgency) < limit;
+  if (!fills_gaps && RunningUpTo(Urgency::kLastSegment) > 0) return false;
+  return (urgency <= Urgency::kSegment ? RunningUpTo(Urgency::kSegment) : running.size()) < limit;
+}
+
 class Copier::Passage {
  public:
-  explicit Passage(Gate& gate) : gate_(&gate) { ++gate.load; }
+  explicit Passage(Gate& gate, bool fills_gaps = false) : gate_(&gate), fills_gaps_(fills_gaps) {
+    ++gate.load;
+  }
   Passage(const Passage&) = delete;
   Passage& operator=(const Passage&) = delete;
   ~Passage() {
@@ -91,30 +109,19 @@ class Copier::Passage {
   // would say so only after all others had been tried.
   Task<> Enter(Urgency urgency, bool is_retry = false) {
     TurnLine::Place place(gate_->line, (2 * static_cast<uint64_t>(urgency)) + (is_retry ? 0 : 1));
-    const bool is_last_copy = urgency <= Urgency::kLeavingSegment;
-    std::multiset<Urgency>& last_copies = gate_->last_copies;
-    const auto has_room = [&] {
-      if (!is_last_copy) return last_copies.empty() && gate_->running < gate_->limit;
-      return std::cmp_less(std::distance(last_copies.begin(), last_copies.upper_bound(urgency)),
-                           gate_->limit);
-    };
-    while (!has_room() || !place.first()) co_await place.Wait();
-    ++gate_->running;
-    if (is_last_copy) last_copy_ = last_copies.insert(urgency);
-    entered_ = true;
+    while (!gate_->HasRoomFor(urgency, fills_gaps_) || !place.first()) co_await place.Wait();
+    entry_ = gate_->running.insert(urgency);
   }
 
   void Leave() {
-    if (std::exchange(entered_, false)) --gate_->running;
-    if (const auto place = std::exchange(last_copy_, std::nullopt))
-      gate_->last_copies.erase(*place);
+    if (const auto entry = std::exchange(entry_, std::nullopt)) gate_->running.erase(*entry);
     gate_->line.WakeFirst();
   }
 
  private:
   Gate* gate_;
-  bool entered_ = false;
-  std::optional<std::multiset<Urgency>::iterator> last_copy_;
+  bool fills_gaps_;
+  std::optional<std::multiset<Urgency>::iterator> entry_;
 };
 
 // One copy from a source to a destination, with its places at the gates.
@@ -122,7 +129,7 @@ struct Copier::Order {
   uint64_t bytes = 0;
   Urgency urgency = Urgency::kDataset;
   int timeout = 0;  // See Transfer.
-  std::shared_ptr<CopyBatch::Speeds> speeds;
+  std::shared_ptr<CopySpeeds> speeds;
   pb::CopyBlob request;
   const Member* destination = nullptr;
   std::deque<Passage> passages;
@@ -143,23 +150,20 @@ Task<> Copier::Paced(Task<> step) {
 }
 
 Task<> Copier::Run(CopyBatch& batch, size_t count, std::function<Task<>(size_t)> step) {
-  return Run(batch, std::vector{count},
-             [step = std::move(step)](size_t /*list*/, size_t index) { return step(index); });
+  const size_t width = std::min(
+      2 * kUrgentCopiesForEachLink * (fleet_.membership.members().size() + 1), kCopiesAskedMax);
+  const size_t stride = SpreadingStride(count);
+  const auto spread = [&](size_t turn) { return Paced(step(turn * stride % count)); };
+  co_await Race(fleet_.host, ForEach(fleet_.host, count, width, spread), batch.Watch());
 }
 
-Task<> Copier::Run(CopyBatch& batch, std::vector<size_t> counts,
-                   std::function<Task<>(size_t, size_t)> step) {
-  const size_t width =
-      std::min(2 * kUrgentCopiesForEachLink * (fleet_.membership.members().size() + 1), kWidthMax);
-  std::vector<size_t> strides(counts.size());
-  std::ranges::transform(counts, strides.begin(), SpreadingStride);
-  const auto spread = [&](size_t turn) {
-    size_t list = 0;
-    while (turn >= counts[list]) turn -= counts[list++];
-    return Paced(step(list, turn * strides[list] % counts[list]));
-  };
-  const size_t all = std::reduce(counts.begin(), counts.end());
-  co_await Race(fleet_.host, ForEach(fleet_.host, all, width, spread), batch.Watch());
+std::multimap<uint64_t, WorkerId> Copier::HandedOn(OwnerId owner) const {
+  std::multimap<uint64_t, WorkerId> destinations;
+  for (const auto& [key, copy] : std::ranges::subrange(ongoing_.lower_bound({owner, 0}),
+                                                       ongoing_.upper_bound({owner, UINT64_MAX}))) {
+    if (copy->made || !copy->ended_at) destinations.emplace(key.second, copy->destination->id());
+  }
+  return destinations;
 }
 
 void Copier::ForgetCopiesMadeBefore(Instant time) {
@@ -172,23 +176,30 @@ void Copier::SetLargeJobsRunning(bool running, bool spares_are_behind) {
   if (std::exchange(trickles_in_, now) != now) {
     std::set<std::string_view> hosts;
     for (const Member* worker : fleet_.membership.Usable()) hosts.insert(worker->host());
-    repairs_beside_jobs_.limit = running ? 2 + (hosts.size() / kHostsForEachTrickle) : SIZE_MAX;
-    repairs_beside_jobs_.line.WakeFirst();
+    evening_beside_jobs_.limit = running ? 2 + (hosts.size() / kHostsForEachTrickle) : SIZE_MAX;
+    evening_beside_jobs_.line.WakeFirst();
   }
-  spares_beside_jobs_.limit = spares_are_behind ? SIZE_MAX : repairs_beside_jobs_.limit;
+  spares_are_behind_ = spares_are_behind;
+  spares_beside_jobs_.limit = spares_are_behind ? SIZE_MAX : evening_beside_jobs_.limit;
   spares_beside_jobs_.line.WakeFirst();
 }
 
-bool Copier::AnyUnderWay(Urgency urgency) const {
-  return under_way_.contains(urgency) && under_way_.at(urgency) > 0;
+void Copier::set_stored_bytes(std::map<WorkerId, uint64_t> bytes) {
+  stored_bytes_ = std::move(bytes);
+  uint64_t all = 0;
+  for (const auto& [worker, stored] : stored_bytes_) all += stored;
+  stored_share_ = all / std::max<size_t>(fleet_.membership.Usable().size(), 1);
 }
 
-bool Copier::MovesLastCopies() const {
-  return AnyUnderWay(Urgency::kLeavingBlock) || AnyUnderWay(Urgency::kLastCopy);
-}
-
-bool Copier::IsRescuing() const {
-  return MovesLastCopies() || (AnyUnderWay(Urgency::kDrain) && LossesPileUp(fleet_.membership));
+// What a job saves from a leaving worker must not hold back the pulls that save its runs.
+pb::LinkClass Copier::LinkClassOf(Urgency urgency) const {
+  if (urgency == Urgency::kCommit) return pb::LINK_JOB;
+  if (fleet_.is_for_job) return urgency > Urgency::kSegment ? pb::LINK_JOB : pb::LINK_UNSHARED;
+  if (urgency <= Urgency::kLastCopy || urgency == Urgency::kLastSegment) return pb::LINK_RESCUE;
+  if (urgency <= Urgency::kDrain) return pb::LINK_URGENT;
+  const bool is_owed =
+      urgency <= Urgency::kSegment || (spares_are_behind_ && urgency != Urgency::kEvening);
+  return is_owed ? pb::LINK_REPAIR : pb::LINK_UNSHARED;
 }
 
 bool Copier::HasRoom(const Member& worker, Cargo cargo, Urgency urgency) const {
@@ -250,11 +261,12 @@ const Member* Copier::ChooseFreeLink(Cargo cargo, std::span<const WorkerId> apar
   const auto bid = [&](const Member& worker) -> std::optional<Bid> {
     if (tried.contains(worker.id()) || !HasRoom(worker, cargo, urgency)) return std::nullopt;
     const Gate& in = receiving_[worker.id()];
-    const size_t full = SendsAtOnce(worker, urgency);
+    // A new machine's link bounds how soon it has its share, so it must never wait for a copy.
+    const bool is_new = kNewBelowAShareBy * stored_bytes_[worker.id()] < stored_share_;
+    const size_t full = SendsAtOnce(worker, urgency) + (is_new ? 1 : 0);
     const size_t load = in.load + 1 + (fleet_.host.Now() < in.slow_until ? 2 * full : 0);
-    const bool would_wait = urgency > Urgency::kLeavingSegment && !in.last_copies.empty();
     const bool fills_up = membership.disks().Fullness(worker.id()) > 0.5;
-    return Bid{.is_late = worker.late() || !worker.live || would_wait,
+    return Bid{.is_late = worker.late() || !worker.live,
                .load = static_cast<int64_t>(std::max(load, full) - full),
                .turn = stored_bytes_[worker.id()] + (fills_up ? UINT64_MAX / 2 : 0)};
   };
@@ -267,7 +279,7 @@ const Member* Copier::ChooseFreeLink(Cargo cargo, std::span<const WorkerId> apar
 Task<> Copier::ThrowIfItDawdles(const Order& order) {
   if (order.timeout == 0) co_await Forever();
   const auto is_another = [&](const auto& in) {
-    return in.first != order.destination->id() && in.second.running > 0;
+    return in.first != order.destination->id() && !in.second.running.empty();
   };
   for (int times = 1;; ++times) {
     co_await fleet_.host.Sleep((order.timeout * AmpleTimeFor(order.bytes)) + TimeForStalls(fleet_));
@@ -292,7 +304,7 @@ Task<> Copier::ThrowIfOutrun(const Order& order) {
   Host& host = fleet_.host;
   const Instant began = host.Now();
   const auto is_outrun = [&] {
-    CopyBatch::Times others = order.speeds->by_source[order.source()];
+    CopySpeeds::Times others = order.speeds->by_source[order.source()];
     if (others.allowed == 0s && order.timeout == 1) others = order.speeds->all;
     return Seconds(host.Now() - began) * Seconds(others.allowed) >
            order.timeout * kOutrunFactor * Seconds(AmpleTimeFor(order.bytes)) *
@@ -331,10 +343,11 @@ Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency 
   };
   std::erase_if(sources, is_away);
   if (sources.empty()) co_return false;
+  const WorkerId first = sources.front();
   std::ranges::sort(sources, {}, [&](WorkerId source) {
-    return std::pair(
+    return std::tuple(
         !membership.IsLive(source) || IsProbablyGone(membership, *membership.Find(source)),
-        sending_[source].load);
+        sending_[source].load, source != first);
   });
   sending_[sources.front()].limit = SendsAtOnce(*membership.Find(sources.front()), urgency);
   auto order = std::make_unique<Order>();
@@ -342,16 +355,16 @@ Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency 
   order->urgency = urgency;
   order->timeout = timeout;
   if (batch != nullptr) order->speeds = batch->speeds_;
-  Passage& out = order->passages.emplace_back(sending_[sources.front()]);
+  const bool fills_gaps = batch != nullptr && batch->scatters_;
+  Passage& out = order->passages.emplace_back(sending_[sources.front()], fills_gaps);
   co_await out.Enter(urgency, is_retry);
-  const bool is_spare = urgency == Urgency::kSmallEpoch || urgency == Urgency::kLargeEpoch;
-  Passage& trickle =
-      order->passages.emplace_back(is_spare ? spares_beside_jobs_ : repairs_beside_jobs_);
-  if (urgency >= Urgency::kDataset) {
+  if (urgency > Urgency::kSegment) {
+    Passage& trickle = order->passages.emplace_back(
+        urgency == Urgency::kEvening ? evening_beside_jobs_ : spares_beside_jobs_);
     // While it waits for the trickle, it must not keep a last copy from its source.
     const bool trickles = trickles_in_.has_value();
     if (trickles) out.Leave();
-    co_await trickle.Enter(is_spare ? Urgency::kLargeEpoch : urgency);
+    co_await trickle.Enter(Urgency::kLargeEpoch);
     if (trickles) {
       co_await Pace();
       co_await out.Enter(urgency);
@@ -360,7 +373,7 @@ Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency 
 
   pb::CopyBlob& request = order->request;
   request.set_slack_ms(TimeForStalls(fleet_) / 2 / 1ms);
-  request.set_yields(is_spare && fleet_.is_for_job);
+  request.set_link_class(LinkClassOf(urgency));
   *request.mutable_blob() = cargo.blobs.front();
   request.mutable_more()->Add(cargo.blobs.begin() + 1, cargo.blobs.end());
   for (const WorkerId source : sources) {
@@ -372,7 +385,7 @@ Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency 
   receiving_[destination->id()].bytes_given += cargo.bytes;
   // Twice as many, so that a source is seldom idle for want of a destination.
   receiving_[destination->id()].limit = 2 * SendsAtOnce(*destination, urgency);
-  Passage& in = order->passages.emplace_back(receiving_[destination->id()]);
+  Passage& in = order->passages.emplace_back(receiving_[destination->id()], fills_gaps);
   const Instant slow_until = receiving_[destination->id()].slow_until;
   co_await in.Enter(urgency);
   if (timeout > 0 && receiving_[destination->id()].slow_until != slow_until) co_return false;
@@ -392,20 +405,20 @@ Task<bool> Copier::Begin(std::unique_ptr<Order> order, CargoKey key, CopyBatch* 
     --batch->under_way_;
     co_return made;
   }
-  const auto copy = ongoing_[key] = std::make_shared<Ongoing>();
+  const auto copy = std::make_shared<Ongoing>();
+  ongoing_.emplace(key, copy);
   copy->destination = order->destination;
   copy->incarnation = order->destination->heartbeat.incarnation();
   copy->may_dawdle = order->timeout == 0;
   const Priority priority =
       order->urgency <= Urgency::kLastCopy ? Priority::kInteractive : fleet_.host.priority();
   carriers_.Spawn(AtPriority(fleet_.host, priority, CarryOn(std::move(order), copy)));
-  co_return co_await Await(key);
+  co_return co_await Await(key, copy, batch);
 }
 
 Task<bool> Copier::Carry(std::unique_ptr<Order> order) {
   Membership& membership = fleet_.membership;
   const Member& destination = *order->destination;
-  const Counted counted(under_way_[order->urgency]);
   const Instant began = fleet_.host.Now();
   const Result<> copied = co_await Try(Race(
       fleet_.host,
@@ -419,7 +432,7 @@ Task<bool> Copier::Carry(std::unique_ptr<Order> order) {
   time_taken_ += fleet_.host.Now() - began;
   time_allowed_ += AmpleTimeFor(order->bytes);
   if (!order->speeds) co_return true;
-  for (CopyBatch::Times* const times :
+  for (CopySpeeds::Times* const times :
        {&order->speeds->all, &order->speeds->by_source[order->source()]}) {
     times->taken += fleet_.host.Now() - began;
     times->allowed += AmpleTimeFor(order->bytes);
@@ -433,24 +446,32 @@ Task<> Copier::CarryOn(std::unique_ptr<Order> order, std::shared_ptr<Ongoing> co
   copy->ended.NotifyAll();
 }
 
-Task<bool> Copier::Await(CargoKey key) {
-  const std::shared_ptr<Ongoing> copy = ongoing_.at(key);
+// NOLINTNEXTLINE(performance-unnecessary-value-param): it keeps the copy.
+Task<bool> Copier::Await(CargoKey key, std::shared_ptr<Ongoing> copy, const CopyBatch* batch) {
   while (!copy->ended_at) co_await copy->ended.Wait();
-  ongoing_.erase(key);
-  co_return copy->made && copy->destination->heartbeat.incarnation() == copy->incarnation;
+  const bool made = copy->made && copy->destination->heartbeat.incarnation() == copy->incarnation;
+  const bool is_for_the_next = batch != nullptr && batch->rest_ == CopyBatch::Rest::kNoted;
+  if (!made || !is_for_the_next) {
+    const auto [first, last] = ongoing_.equal_range(key);
+    const auto entry = std::find_if(first, last, [&](auto& one) { return one.second == copy; });
+    if (entry != last) ongoing_.erase(entry);
+  }
+  co_return made;
 }
 
-// Of a copy that an earlier batch has handed on, if that is still of use. Otherwise null.
-const Member* Copier::EarlierDestination(Cargo cargo, std::span<const WorkerId> apart,
-                                         bool hurries) const {
-  const auto found = ongoing_.find(KeyOf(cargo));
-  if (found == ongoing_.end()) return nullptr;
-  const Ongoing& copy = *found->second;
-  const Member& destination = *copy.destination;
-  const bool may_be_late = hurries && copy.may_dawdle && !copy.ended_at;
-  const bool counts = destination.takes_work() && !destination.disk_fails() &&
-                      !HasMachine(LocationsOf(fleet_.membership, apart), LocationOf(destination));
-  return counts && !may_be_late ? &destination : nullptr;
+// A copy that an earlier batch has handed on, if one is still of use. Otherwise null.
+std::shared_ptr<Copier::Ongoing> Copier::EarlierCopy(Cargo cargo, std::span<const WorkerId> apart,
+                                                     bool hurries) const {
+  const auto [first, last] = ongoing_.equal_range(KeyOf(cargo));
+  for (const auto& [key, copy] : std::ranges::subrange(first, last)) {
+    const Member& destination = *copy->destination;
+    const bool may_be_late = hurries && copy->may_dawdle && !copy->ended_at;
+    const bool counts = destination.takes_work() && !destination.disk_fails() &&
+                        !IsProbablyGone(fleet_.membership, destination) &&
+                        !HasMachine(LocationsOf(fleet_.membership, apart), LocationOf(destination));
+    if (counts && !may_be_late && (copy->made || !copy->ended_at)) return copy;
+  }
+  return nullptr;
 }
 
 Task<std::optional<WorkerId>> Copier::Copy(Cargo cargo, std::vector<WorkerId> sources,
@@ -470,9 +491,9 @@ Task<std::optional<WorkerId>> Copier::Copy(Cargo cargo, std::vector<WorkerId> so
     const bool hurries =
         urgency == Urgency::kCommit || (urgency <= Urgency::kDataset && batch != nullptr);
     const int timeout = hurries && has_rivals ? 1 << tried.size() : 0;
-    if (const Member* const earlier = EarlierDestination(cargo, apart, timeout > 0)) {
-      if (co_await Await(KeyOf(cargo))) co_return earlier->id();
-      tried.insert(earlier->id());
+    if (const std::shared_ptr<Ongoing> earlier = EarlierCopy(cargo, apart, timeout > 0)) {
+      if (co_await Await(KeyOf(cargo), earlier, batch)) co_return earlier->destination->id();
+      tried.insert(earlier->destination->id());
       continue;
     }
     if (co_await Transfer(cargo, sources, urgency, choose, batch, timeout, !tried.empty()))

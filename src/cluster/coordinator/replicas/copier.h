@@ -1,5 +1,5 @@
-// Has workers fetch copies from each other: as many as the links carry, or only a trickle while a
-// large job runs.
+// Has workers fetch copies from each other: as many as the links carry, the most urgent first.
+// Workers share their links between these copies and jobs: see cluster/worker/link_share.h.
 #pragma once
 
 #include <algorithm>
@@ -25,20 +25,33 @@
 
 namespace eshuf {
 
-// Copies are made in this order. Those from kDataset on only trickle while a large job runs. Up to
+// Copies are made in this order. Those after kSegment only trickle while a large job runs. Up to
 // kDataset, a worker that dawdles is given up for another.
 enum class Urgency : uint8_t {
   kCommit,          // A job waits for it.
   kLeavingBlock,    // Only draining workers have it. It may use the disks' reserve.
   kLastCopy,        // Of a block. It may use the reserve while no segment is lost.
   kLeavingSegment,  // Only draining workers have it.
-  kLeavingCache,    // The same of a block whose source is its durable copy.
+  kLastSegment,     // The last copy of one that may not be possible to rebuild.
+  kLeavingCache,    // Only draining workers have the block, whose source is its durable copy.
   kMakingRoom,      // For a lost segment that fits on no disk. It may use the reserve too.
   kDrain,           // Any other copy that a drain waits for.
   kDataset,
-  kSmallEpoch,
+  kSegment,     // Of an epoch that has lost copies.
+  kSmallEpoch,  // A spare. So is the next.
   kLargeEpoch,
   kEvening,
+};
+
+// How long the copies that have been made took, to tell which are slow.
+struct CopySpeeds {
+  struct Times {
+    Duration taken{};
+    Duration allowed{};
+  };
+
+  Times all;
+  std::unordered_map<WorkerId, Times> by_source;
 };
 
 // Copies that were planned together, and that something more urgent may overtake.
@@ -48,32 +61,29 @@ class CopyBatch {
   enum class Rest : uint8_t {
     kAwaited,
     kHandedOn,  // They go on, and the next batch that wants the same copies takes them over.
+    kNoted,     // The same, and it also takes over those that this batch has made.
   };
 
   CopyBatch(Host& host, std::function<bool()> is_outdated, Rest rest = Rest::kAwaited)
       : host_(&host), is_outdated_(std::move(is_outdated)), rest_(rest) {}
 
   [[nodiscard]] bool called_off() const { return called_off_; }
+  void CallOff() { called_off_ = true; }
+
+  // Returns once the batch is outdated or called off, and its awaited copies have ended.
+  Task<> Watch();
+
+  // For a batch that continues another. Its own first few copies are a poor measure.
+  void set_speeds(std::shared_ptr<CopySpeeds> speeds) { speeds_ = std::move(speeds); }
 
   // The copies leave the fixed sets of holders, and each goes to the emptiest worker whose link is
   // free. So no two losses leave one machine with more last copies than it can send before a third.
+  // Other copies then fill the gaps beside last ones, since the next loss makes last copies of
+  // them.
   void Scatter() { scatters_ = true; }
 
  private:
   friend class Copier;
-
-  // Of the copies that have been made.
-  struct Times {
-    Duration taken{};
-    Duration allowed{};
-  };
-
-  struct Speeds {
-    Times all;
-    std::unordered_map<WorkerId, Times> by_source;
-  };
-
-  Task<> Watch();
 
   Host* host_;
   std::function<bool()> is_outdated_;
@@ -81,11 +91,17 @@ class CopyBatch {
   bool called_off_ = false;
   bool scatters_ = false;
   size_t under_way_ = 0;  // Of the copies that are awaited.
-  std::shared_ptr<Speeds> speeds_ = std::make_shared<Speeds>();
+  std::shared_ptr<CopySpeeds> speeds_ = std::make_shared<CopySpeeds>();
 };
 
 // Several copies at once fill a link better than one, since each also waits for two disks.
 inline constexpr uint32_t kCopiesForEachLink = 4;
+
+// For one holding.
+inline constexpr size_t kCopiesAskedMax = 8192;
+
+// How many such copies the worker sends at once.
+size_t SendsAtOnce(const Member& worker, Urgency urgency);
 
 // A blob, or several that go the same way in one call. It does not own them.
 struct Cargo {
@@ -93,6 +109,8 @@ struct Cargo {
   explicit Cargo(std::span<const pb::Blob> several) : blobs(several) {
     for (const pb::Blob& blob : blobs) bytes += blob.size();
   }
+
+  [[nodiscard]] uint64_t Mark() const;
 
   std::span<const pb::Blob> blobs;
   uint64_t bytes = 0;
@@ -102,8 +120,9 @@ class Copier {
  public:
   explicit Copier(Fleet fleet) : fleet_(fleet) {}
 
-  // Copies the cargo from one of `sources` to a worker with room, which PlaceCopy chooses beside
-  // the holders `apart`. Returns that worker, or nothing if none could get it.
+  // Copies the cargo from the least busy of `sources`, or else the first, to a worker with room,
+  // which PlaceCopy chooses beside the holders `apart`. Returns that worker, or nothing if none
+  // could get it.
   Task<std::optional<WorkerId>> Copy(Cargo cargo, std::vector<WorkerId> sources,
                                      std::vector<WorkerId> apart, Urgency urgency,
                                      size_t set_size = 0, CopyBatch* batch = nullptr);
@@ -117,41 +136,42 @@ class Copier {
   // Once the plan is outdated no more begin. See CopyBatch::Rest.
   Task<> Run(CopyBatch& batch, size_t count, std::function<Task<>(size_t)> step);
 
-  // The same for several lists of steps. Each list begins as soon as all of the one before has
-  // begun, so that no link waits for that one's slowest copy. `step` gets the list and the index.
-  Task<> Run(CopyBatch& batch, std::vector<size_t> counts,
-             std::function<Task<>(size_t, size_t)> step);
+  // To await before each copy that is asked for without Run.
+  Task<> Pace();
+
+  // The destinations of the owner's copies that have been handed on, by the mark of their cargo.
+  [[nodiscard]] std::multimap<uint64_t, WorkerId> HandedOn(OwnerId owner) const;
 
   // Forgets the copies that were handed on, and had been made by then. A survey finds those.
   void ForgetCopiesMadeBefore(Instant time);
 
-  // Beside large jobs the copies only trickle, but for spares that have fallen behind.
+  // Beside large jobs, spares and evening out only trickle. Spares that have fallen behind go as
+  // repairs do.
   void SetLargeJobsRunning(bool running, bool spares_are_behind);
 
   // Of datasets, by worker. See CopyBatch::Scatter.
-  void set_stored_bytes(std::map<WorkerId, uint64_t> bytes) { stored_bytes_ = std::move(bytes); }
+  void set_stored_bytes(std::map<WorkerId, uint64_t> bytes);
 
   // Of segments that have no copy left. Copies leave room to rebuild them.
   void set_bytes_lost(uint64_t bytes) { bytes_lost_ = bytes; }
   void RaiseBytesLost(uint64_t at_least) { bytes_lost_ = std::max(bytes_lost_, at_least); }
 
-  // Whether a block's last copy is being copied, or any urgent one while losses pile up.
-  [[nodiscard]] bool IsRescuing() const;
-  [[nodiscard]] bool MovesLastCopies() const;  // Of blocks.
-
   [[nodiscard]] uint64_t bytes_copied() const { return bytes_copied_; }
 
  private:
   // Lets a number of transfers run at once, the most urgent first. A last copy waits only for
-  // last copies that are as urgent, and nothing else begins beside it.
+  // last copies that are as urgent, and nothing else begins beside it unless that `fills_gaps`.
+  // No repair waits for a spare.
   struct Gate {
     size_t limit = SIZE_MAX;
-    size_t running = 0;
-    std::multiset<Urgency> last_copies;   // Among those that run.
+    std::multiset<Urgency> running;
     size_t load = 0;                      // Running or waiting.
     uint64_t bytes_given = 0;             // To a receiver, so far.
     Instant slow_until = Instant::min();  // Of a receiver that has dawdled.
     TurnLine line;
+
+    [[nodiscard]] size_t RunningUpTo(Urgency urgency) const;
+    [[nodiscard]] bool HasRoomFor(Urgency urgency, bool fills_gaps) const;
   };
   class Passage;
   struct Order;
@@ -167,8 +187,7 @@ class Copier {
   };
   using CargoKey = std::pair<uint64_t, uint64_t>;
 
-  [[nodiscard]] bool AnyUnderWay(Urgency urgency) const;
-  Task<> Pace();
+  [[nodiscard]] pb::LinkClass LinkClassOf(Urgency urgency) const;
   Task<> Paced(Task<> step);
   [[nodiscard]] bool HasRoom(const Member& worker, Cargo cargo, Urgency urgency) const;
   const Member* ChooseDestination(Cargo cargo, std::span<const WorkerId> apart,
@@ -185,9 +204,9 @@ class Copier {
   Task<bool> Begin(std::unique_ptr<Order> order, CargoKey key, CopyBatch* batch);
   Task<bool> Carry(std::unique_ptr<Order> order);
   Task<> CarryOn(std::unique_ptr<Order> order, std::shared_ptr<Ongoing> copy);
-  Task<bool> Await(CargoKey key);
-  [[nodiscard]] const Member* EarlierDestination(Cargo cargo, std::span<const WorkerId> apart,
-                                                 bool hurries) const;
+  Task<bool> Await(CargoKey key, std::shared_ptr<Ongoing> copy, const CopyBatch* batch);
+  [[nodiscard]] std::shared_ptr<Ongoing> EarlierCopy(Cargo cargo, std::span<const WorkerId> apart,
+                                                     bool hurries) const;
   Task<> ThrowIfItStalls(const Order& order);
   Task<> ThrowIfItDawdles(const Order& order);
   Task<> ThrowIfOutrun(const Order& order);
@@ -197,19 +216,20 @@ class Copier {
   PlacementCandidates candidates_{fleet_.membership, fleet_.is_for_job};
   Semaphore pacing_{1};
   size_t steps_ = 0;
-  Gate repairs_beside_jobs_;
-  Gate spares_beside_jobs_;              // A gate of their own, so that repairs cannot starve them.
+  Gate evening_beside_jobs_;
+  Gate spares_beside_jobs_;
+  bool spares_are_behind_ = false;
   std::optional<uint64_t> trickles_in_;  // The generation of the membership.
   std::map<WorkerId, uint64_t> stored_bytes_;
+  uint64_t stored_share_ = 0;
   std::unordered_map<WorkerId, Gate> sending_;  // By worker. So is the next.
   std::unordered_map<WorkerId, Gate> receiving_;
-  std::map<Urgency, uint64_t> under_way_;
   uint64_t bytes_lost_ = 0;
   uint64_t bytes_given_ = 0;
   uint64_t bytes_copied_ = 0;
   Duration time_taken_{};  // By the copies that have been made. So is the next.
   Duration time_allowed_{};
-  std::map<CargoKey, std::shared_ptr<Ongoing>> ongoing_;
+  std::multimap<CargoKey, std::shared_ptr<Ongoing>> ongoing_;
   TaskGroup carriers_{fleet_.host};
 };
 

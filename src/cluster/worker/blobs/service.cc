@@ -1,6 +1,7 @@
 #include "cluster/worker/blobs/service.h"
 
 #include <algorithm>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <utility>
@@ -103,19 +104,84 @@ Task<> ReadNext(RemoteBlobStream& stream, std::span<char> into, std::string_view
   bytes = co_await stream.Next(into);
 }
 
-// A caller sends nothing while it waits.
-Task<> ThrowOnceClosed(Channel& caller) {
-  while (caller.Quiet()) co_await caller.Arrival();
-  throw Error(ErrorKind::kUnavailable, "the copy is no longer wanted");
+// A job's transfer may have to wait for the healer's copies.
+Task<> AwaitTurn(Host& host, LinkShare::Transfer& transfer, Channel& caller) {
+  while (!transfer.has_begun()) {
+    co_await caller.SendSignOfLife();
+    co_await WaitAtMost(host, transfer.AwaitTurn(), kYieldNoticePeriod);
+  }
 }
 
-// A copy whose sources have vanished would otherwise keep its frame from the copies that follow.
-Task<std::string_view> NextWhileWanted(Host& host, RemoteBlobStream& stream, Channel* caller,
-                                       std::span<char> into) {
-  std::string_view bytes;
-  co_await Race(host, ReadNext(stream, into, bytes), ThrowOnceClosed(*caller));
-  co_return bytes;
-}
+// Fetches the blobs of one call from other workers.
+class Fetcher {
+ public:
+  Fetcher(WorkerContext& worker, std::vector<pb::Peer> sources, Channel& caller)
+      : worker_(&worker), host_(&worker.host), sources_(std::move(sources)), caller_(&caller) {}
+
+  // For a coordinator. Its copy ends once it closes the call.
+  Fetcher(WorkerContext& worker, const pb::CopyBlob& request, Channel& caller)
+      : Fetcher(worker, {request.sources().begin(), request.sources().end()}, caller) {
+    slack_ = 1ms * request.slack_ms();
+    class_ = request.link_class() == pb::LINK_JOB ? LinkClassOfJob(*host_) : request.link_class();
+    ends_with_call_ = true;
+  }
+
+  Task<> Fetch(const pb::Blob& blob) {
+    co_await ShowLife(*host_, *caller_, shown_);
+    if ((co_await Try(host_->Offload([&] { worker_->blobs.Confirm(blob); }))).ok()) co_return;
+    LinkShare::Transfer transfer(worker_->link_in, class_, blob.size());
+    co_await AwaitTurn(*host_, transfer, *caller_);
+    RemoteBlobStream stream(worker_->rpc, blob, sources_, 0, blob.size(), kFrameHoldTimeout,
+                            slack_);
+    stream.set_link_class(class_);
+    // A woven segment is dear to open, so it comes in one step.
+    const bool is_block = blob.name().starts_with(kBlockNamePrefix);
+    const Counted fetch(worker_->counters.fetches, is_block ? 1 : 0);
+    if (is_block) stream.GoInSteps([this] { return FetchStepBytes(*worker_); });
+    FrameSource source{.next = std::bind_front(&Fetcher::Next, this, std::ref(stream)),
+                       .try_next = std::bind_front(&RemoteBlobStream::TryNext, &stream)};
+    uint64_t noted = 0;
+    const auto moved = [&](uint64_t bytes) {
+      transfer.NoteMoved(bytes - std::exchange(noted, bytes));
+      return AwaitBytes(stream);
+    };
+    co_await StoreFrames(*worker_, blob, std::move(source), moved);
+    transfer.NoteMoved(blob.size() - noted);
+  }
+
+ private:
+  // A caller sends nothing while it waits.
+  Task<> ThrowOnceClosed() {
+    while (caller_->Quiet()) {
+      co_await ShowLife(*host_, *caller_, shown_);
+      co_await WaitAtMost(*host_, caller_->Arrival(), kYieldNoticePeriod);
+    }
+    throw Error(ErrorKind::kUnavailable, "the copy is no longer wanted");
+  }
+
+  // A copy that waits for its source takes no frame from those whose bytes are arriving.
+  Task<> AwaitBytes(RemoteBlobStream& stream) {
+    co_await ShowLife(*host_, *caller_, shown_);
+    if (!ends_with_call_ || stream.is_arriving()) co_return;
+    co_await Race(*host_, stream.AwaitBytes(), ThrowOnceClosed());
+  }
+
+  Task<std::string_view> Next(RemoteBlobStream& stream, std::span<char> into) {
+    if (!ends_with_call_) co_return co_await stream.Next(into);
+    std::string_view bytes;
+    co_await Race(*host_, ReadNext(stream, into, bytes), ThrowOnceClosed());
+    co_return bytes;
+  }
+
+  WorkerContext* worker_;
+  Host* host_;
+  std::vector<pb::Peer> sources_;
+  Channel* caller_;
+  Instant shown_ = host_->Now();
+  Duration slack_{};
+  pb::LinkClass class_ = pb::LINK_UNSHARED;
+  bool ends_with_call_ = false;
+};
 
 class BlobService {
  public:
@@ -130,17 +196,10 @@ class BlobService {
 
   Task<> Copy(const pb::CopyBlob& request, Caller caller) {
     caller.Require(pb::Claims::CLUSTER, 0);
-    const std::vector<pb::Peer> sources(request.sources().begin(), request.sources().end());
-    Instant shown = worker_->host.Now();
-    const Progress moved = [&](uint64_t) { return ShowLife(worker_->host, caller.channel, shown); };
-    while (request.yields() && worker_->coordinators.RescuesGoOn()) {
-      co_await worker_->host.Sleep(kHeartbeatInterval);
-      co_await moved(0);
-    }
+    Fetcher fetcher(*worker_, request, caller.channel);
     for (int index = 0; index <= request.more_size(); ++index) {
       const pb::Blob& blob = index == 0 ? request.blob() : request.more(index - 1);
-      co_await moved(0);
-      co_await FetchBlob(*worker_, blob, sources, moved, 1ms * request.slack_ms(), &caller.channel);
+      co_await fetcher.Fetch(blob);
       co_await Evict(blob);
     }
     co_await caller.channel.Send(pb::Empty());
@@ -152,6 +211,9 @@ class BlobService {
     const bool is_peer = caller.claims.scope() == pb::Claims::CLUSTER;
     MemoryPool& pool = is_peer ? worker_->transfers : worker_->readers;
     caller.channel.set_timeout(kFrameHoldTimeout + (is_peer ? 1ms * request.slack_ms() : 0ms));
+    const pb::LinkClass link_class = is_peer ? request.link_class() : pb::LINK_UNSHARED;
+    LinkShare::Transfer transfer(worker_->link_out, link_class, request.size());
+    co_await AwaitTurn(worker_->host, transfer, caller.channel);
     std::unique_ptr<BlobReader> reader;
     co_await worker_->host.Offload(
         [&] { reader = std::make_unique<BlobReader>(worker_->blobs, request.blob()); });
@@ -172,8 +234,12 @@ class BlobService {
       const Channel::Sent sent =
           co_await caller.channel.SendFrames(buffer.bytes(), bytes, nullptr, fill);
       worker_->counters.bytes_sent += sent.wire_bytes;
+      transfer.NoteMoved(sent.bytes);
       left -= sent.bytes;
     }
+    // What the kernel has taken may be long on its way.
+    pb::Empty acknowledgement;
+    if (link_class != pb::LINK_UNSHARED) co_await caller.channel.Receive(acknowledgement);
     const uint64_t taken = request.is_step() ? offset : request.size();
     if (is_peer && taken == request.blob().size() && taken > kFrameBytes) {
       co_await worker_->host.Offload([&] { reader->Evict(); });  // It has been copied.
@@ -240,27 +306,9 @@ Task<> ReceiveBlob(WorkerContext& worker, const pb::Blob& blob, Channel& channel
 }
 
 Task<> FetchBlob(WorkerContext& worker, const pb::Blob& blob, std::vector<pb::Peer> sources,
-                 Progress moved, Duration slack, Channel* caller) {
-  if ((co_await Try(worker.host.Offload([&] { worker.blobs.Confirm(blob); }))).ok()) co_return;
-  RemoteBlobStream stream(worker.rpc, blob, std::move(sources), 0, blob.size(), kFrameHoldTimeout,
-                          slack);
-  // Segments are copied only a few at a time, and a woven one is dear to open.
-  const bool is_block = blob.name().starts_with(kBlockNamePrefix);
-  const Counted fetch(worker.counters.fetches, is_block ? 1 : 0);
-  if (is_block) stream.GoInSteps([&worker] { return FetchStepBytes(worker); });
-  FrameSource source{.next = std::bind_front(&RemoteBlobStream::Next, &stream),
-                     .try_next = std::bind_front(&RemoteBlobStream::TryNext, &stream)};
-  if (caller != nullptr) {
-    source.next = std::bind_front(NextWhileWanted, std::ref(worker.host), std::ref(stream), caller);
-  }
-  co_await StoreFrames(worker, blob, std::move(source), std::move(moved));
-}
-
-Task<> FetchBlob(WorkerContext& worker, const pb::Blob& blob, std::vector<pb::Peer> sources,
                  Channel& caller) {
-  Instant shown = worker.host.Now();
-  co_await FetchBlob(worker, blob, std::move(sources),
-                     [&](uint64_t) { return ShowLife(worker.host, caller, shown); });
+  Fetcher fetcher(worker, std::move(sources), caller);
+  co_await fetcher.Fetch(blob);
 }
 
 Task<> ServeBlobs(WorkerContext& worker) {

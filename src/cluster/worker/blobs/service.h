@@ -1,8 +1,6 @@
 // Taking in blobs, for the services that decide who may send them.
 #pragma once
 
-#include <cstdint>
-#include <functional>
 #include <vector>
 
 #include "cluster/protocol/stored.pb.h"
@@ -17,13 +15,7 @@ namespace eshuf {
 // Takes the blob's bytes from the channel.
 Task<> ReceiveBlob(WorkerContext& worker, const pb::Blob& blob, Channel& channel);
 
-// Fetches the blob unless a good copy is here. `moved` hears how many bytes have come so far.
-// If `caller` is given, the fetch ends once that channel is closed.
-Task<> FetchBlob(WorkerContext& worker, const pb::Blob& blob, std::vector<pb::Peer> sources,
-                 std::function<Task<>(uint64_t)> moved, Duration slack = {},
-                 Channel* caller = nullptr);
-
-// The same, with signs of life for a caller that waits.
+// Fetches the blob unless a good copy is here, with signs of life for the caller.
 Task<> FetchBlob(WorkerContext& worker, const pb::Blob& blob, std::vector<pb::Peer> sources,
                  Channel& caller);
 

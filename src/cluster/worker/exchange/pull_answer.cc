@@ -1,6 +1,7 @@
 #include "cluster/worker/exchange/pull_answer.h"
 
 #include <algorithm>
+#include <optional>
 
 #include "cluster/protocol/timing.h"
 
@@ -23,6 +24,15 @@ Task<> SendPieces(WorkerContext& worker, const JobState& state, const pb::Pull& 
                                                            sent == 0 ? &reply : nullptr, fill);
     worker.counters.bytes_sent += step.wire_bytes;
     sent += step.bytes;
+  }
+}
+
+Task<> YieldToCopies(Host& host, LinkShare::Transfer& transfer, Channel& channel) {
+  pb::PullReply notice;
+  notice.set_yields(true);
+  while (!transfer.has_begun()) {
+    co_await channel.Send(notice);
+    co_await WaitAtMost(host, transfer.AwaitTurn(), kYieldNoticePeriod);
   }
 }
 
@@ -69,7 +79,18 @@ Task<> AnswerPull(WorkerContext& worker, JobState& state, const pb::Pull& reques
     co_await WaitAtMost(host, state.runs.changed(), asked + kRunWait - host.Now());
     reply = PrepareReply(state, request);
   }
-  reply.set_held_ms((host.Now() - asked) / 1ms);
+  Duration held = host.Now() - asked;
+  std::optional<LinkShare::Transfer> transfer;
+  if (request.bytes_expected() > 0 && !RunsReady(request, reply).empty()) {
+    transfer.emplace(worker.link_out, LinkClassOfJob(host), request.bytes_expected());
+  }
+  if (transfer && !transfer->has_begun()) {
+    co_await YieldToCopies(host, *transfer, channel);
+    reply = PrepareReply(state, request);
+    held = {};  // The puller counts from the last notice.
+  }
+  reply.set_held_ms(held / 1ms);
+  reply.set_shares_link(transfer && worker.link_out.CarriesCopies());
   if (!in_waves && !are_all(pb::PullReply::READY)) {
     throw Error(ErrorKind::kNotFound, "the run is not here");
   }
@@ -83,11 +104,12 @@ Task<> AnswerPull(WorkerContext& worker, JobState& state, const pb::Pull& reques
     for (const SlotRange run : ready) state.runs.Drop(run);
   }
   sent.ThrowIfFailed();
-  if (!in_waves) co_return;
+  if (!in_waves && !reply.shares_link()) co_return;
   // Nothing is held for the puller now, and what the kernel has taken may be long on its way.
   channel.set_timeout(kPullTimeout + state.slack);
   pb::Empty acknowledgement;
   co_await channel.Receive(acknowledgement);
+  if (!in_waves) co_return;
   for (const SlotRange run : ready) state.runs.Acknowledge(run, CellsOf(request));
 }
 

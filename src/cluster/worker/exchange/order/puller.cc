@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <optional>
 #include <set>
 #include <utility>
 
@@ -101,8 +102,6 @@ bool Puller::IsThin(const std::vector<SlotRange>& runs) const {
 
 size_t Puller::Width() const {
   const WorkerContext& worker = task_->worker;
-  // A link is shared by streams, and a copy's source may be any worker.
-  if (worker.coordinators.RescuesGoOn()) return 1;
   if (job_->has_waves()) {
     // An heir needs as many pieces as the task beside it. They widen the window, since a worker
     // that has been given more is a quicker one.
@@ -251,7 +250,7 @@ Duration Puller::UsualPullAtLeast(Instant now) const {
 // more. If all sources are slow, moving their runs only cuts off the pulls, so each gets as long as
 // has been lost that way.
 bool Puller::IsLate(const Pull& pull, Instant now) const {
-  if (pull.lacks_room && job_->has_waves()) return false;
+  if (pull.yields == Yield::kHere || (pull.lacks_room && job_->has_waves())) return false;
   const bool may_be_held = job_->has_waves() && !pull.answering;
   const Duration waited = now - pull.asked - (may_be_held ? kRunWait : 0s);
   if (!pull.busy() || waited <= wasted_ + task_->state.slack) return false;
@@ -266,10 +265,7 @@ bool Puller::IsLate(const Pull& pull, Instant now) const {
 
 // A pull makes way for another once it is late, and in waves already when it is slow.
 Duration Puller::TimeInWindow() const {
-  if (!job_->has_waves() || pulls_done_ < kPullsToCompare ||
-      task_->worker.coordinators.RescuesGoOn()) {
-    return Duration::max();
-  }
+  if (!job_->has_waves() || pulls_done_ < kPullsToCompare) return Duration::max();
   return std::max<Duration>(kUsualPullsInWindow * recent_pull_time_, kReviewInterval);
 }
 
@@ -286,13 +282,12 @@ Puller::Window Puller::MeasureWindow() const {
   const Instant now = host_->Now();
   const Duration time_in_window = TimeInWindow();
   Window window{.width = Width()};
-  // Interactive work goes on, since it moves little. A long queue of small jobs does not.
-  window.is_blocked =
-      task_->worker.coordinators.JobsArePaused() && host_->priority() != Priority::kInteractive;
   for (const Pull& pull : pulls_) {
     if (!pull.busy() || pull.failed) continue;
     const bool is_late = IsLate(pull, now);
-    if (!is_late && now - pull.asked <= time_in_window) {
+    if (pull.yields == Yield::kAtSource) {
+      ++window.slow;
+    } else if (pull.yields == Yield::kHere || (!is_late && now - pull.asked <= time_in_window)) {
       window.taken += PiecesIn(pull.runs);
     } else if (pull.answering || !job_->has_waves()) {
       ++window.slow;
@@ -307,12 +302,8 @@ bool Puller::Admit(const std::vector<SlotRange>& runs, Window& window) {
   const bool must_wait = job_->has_waves() &&
                          !task_->state.open_pulls.HasRoom(
                              IsThin(runs), kOpenPullsMin + (sources_total_ / kSourcesForEachStall));
-  // Beside a rescue, slow pulls and those of the job's other tasks in waves count too.
-  const bool yields =
-      task_->worker.coordinators.RescuesGoOn() &&
-      (window.taken + window.slow > 0 || !task_->state.open_pulls.HasRoom(/*is_thin=*/false, 1));
   window.is_blocked =
-      must_wait || yields || !intake_->Admits(BytesExpected(SlotsIn(runs)), window.unanswered);
+      must_wait || !intake_->Admits(BytesExpected(SlotsIn(runs)), window.unanswered);
   if (window.is_blocked) return false;
   window.taken += PiecesIn(runs);
   ++window.unanswered;
@@ -328,6 +319,7 @@ void Puller::Ask(Pull& pull, std::vector<SlotRange> runs) {
   }
   pull.runs = std::move(runs);
   pull.answering = pull.lacks_room = false;
+  pull.yields = Yield::kNo;
   pull.call.Spawn(
       Call(pull, std::make_unique<OpenPulls::Pull>(task_->state.open_pulls, number_,
                                                    WorkerId(pull.peer.id()), IsThin(pull.runs))));
@@ -535,6 +527,22 @@ Task<bool> Puller::CopyOwn(Pull& pull, const pb::Pull& request) {
   co_return true;
 }
 
+// The wait for the healer's copies is not the source's fault, and so does not make the pull late.
+Task<> Puller::YieldHere(Pull& pull, LinkShare::Transfer& transfer) {
+  pull.yields = Yield::kHere;
+  pull.awaits_answer = false;
+  co_await transfer.AwaitTurn();
+  pull.yields = Yield::kNo;
+  pull.asked = host_->Now();
+}
+
+// The pull's time runs only once the next notice is due.
+void Puller::NoteYieldAtSource(Pull& pull) {
+  pull.yields = Yield::kAtSource;
+  pull.asked = host_->Now() + kYieldNoticePeriod;
+  unanswered_for_.erase(WorkerId(pull.peer.id()));
+}
+
 Task<> Puller::Receive(Pull& pull) {
   pb::Pull request;
   request.set_job(task_->state.job.id());
@@ -547,12 +555,22 @@ Task<> Puller::Receive(Pull& pull) {
   if (pull.peer.id() == task_->worker.id) {
     if (co_await CopyOwn(pull, request)) co_return;
   }
-  pull.awaits_answer = pull.peer.id() != task_->worker.id;
+  std::optional<LinkShare::Transfer> transfer;
+  if (pull.peer.id() != task_->worker.id) {
+    request.set_bytes_expected(BytesExpected(SlotsIn(pull.runs)));
+    transfer.emplace(task_->worker.link_in, LinkClassOfJob(*host_), request.bytes_expected());
+    if (!transfer->has_begun()) co_await YieldHere(pull, *transfer);
+  }
+  pull.awaits_answer = transfer.has_value();
   RpcClient::Call call =
       co_await task_->worker.rpc.Open(pull.peer, kPullTimeout + task_->state.slack);
   co_await call->Send(request);
   pb::PullReply reply;
-  co_await call->Receive(reply);
+  for (co_await call->Receive(reply); reply.yields(); co_await call->Receive(reply)) {
+    transfer.reset();  // Other sources may have a free link.
+    NoteYieldAtSource(pull);
+  }
+  if (std::exchange(pull.yields, Yield::kNo) == Yield::kAtSource) pull.asked = host_->Now();
   NoteAnswer(pull);
   if (reply.missing()) {
     call.Finish();
@@ -577,7 +595,7 @@ Task<> Puller::Receive(Pull& pull) {
   arrives.reset();
   NoteReceived(pull, reply.bytes());
   const pb::Empty acknowledgement;
-  if (job_->has_waves()) co_await call->Send(acknowledgement);
+  if (job_->has_waves() || reply.shares_link()) co_await call->Send(acknowledgement);
   call.Finish();
 }
 

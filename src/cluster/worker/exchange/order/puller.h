@@ -36,6 +36,9 @@ class Puller {
   Task<End> Run();
 
  private:
+  // On whose link a pull waits for the healer's copies.
+  enum class Yield : uint8_t { kNo, kHere, kAtSource };
+
   // One request to a source. If it fails, it stays to be tried again.
   struct Pull {
     explicit Pull(Host& host) : call(host) {}
@@ -46,6 +49,7 @@ class Puller {
     std::vector<uint64_t> list_versions;  // That have named each of those.
     Instant asked;
     Instant retry_at;
+    Yield yields = Yield::kNo;
     bool awaits_answer = false;  // From another worker. A call that fails is none.
     bool answering = false;
     bool asked_again = false;
@@ -63,7 +67,7 @@ class Puller {
   struct Window {
     size_t width = 0;
     size_t taken = 0;
-    size_t slow = 0;        // Pulls that have left it, but whose bytes are arriving.
+    size_t slow = 0;        // Pulls that have left it, but whose bytes are arriving or held back.
     size_t unanswered = 0;  // Pulls whose bytes may begin to arrive at any moment.
     bool is_blocked = false;
 
@@ -99,6 +103,8 @@ class Puller {
   void NoteReceived(Pull& pull, uint64_t bytes);
   Task<> Call(Pull& pull, std::unique_ptr<OpenPulls::Pull> open);
   Task<bool> CopyOwn(Pull& pull, const pb::Pull& request);
+  Task<> YieldHere(Pull& pull, LinkShare::Transfer& transfer);
+  void NoteYieldAtSource(Pull& pull);
   Task<> Receive(Pull& pull);
 
   TaskContext* task_;
