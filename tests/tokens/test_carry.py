@@ -80,3 +80,14 @@ def test_the_carry_of_an_excluded_document_is_refused(cluster, client, names, st
         sequences.batch(0, 1)
     # A run that has passed it can resume.
     assert carry[0] not in sequences.batch(len(carry) // LENGTH + 1, len(sequences)).inputs
+
+
+@pytest.mark.parametrize("carry", [[], [7] * 200], ids=["plain", "after a carry"])
+def test_a_folder_says_where_a_run_stopped(cluster, client, names, tmp_path, carry):
+    (job := client.submit(names[1], seed=42, shards=3)).wait()
+    cluster.run("get", job.name, "-o", tmp_path / "out")
+    of_job, of_folder = (
+        x.sequences(LENGTH, carry) for x in (job.wait(), open_folder(tmp_path / "out"))
+    )
+    counts = [0, 1, 2, *range(3, len(of_job), 41), len(of_job)]
+    assert [*map(of_folder.stop_at, counts)] == [*map(of_job.stop_at, counts)]

@@ -130,6 +130,25 @@ def test_a_loop_that_an_error_has_ended_is_not_left_for_the_next_pass(epochs, mo
     assert count(bookmark.follow(loader)) == 2
 
 
+@pytest.mark.parametrize("follows", [False, True])
+def test_batches_try_a_failed_read_again(epochs, monkeypatch, follows):
+    def read_batches(*arguments):
+        for batch in whole(*arguments):
+            if next(calls) % 2:
+                raise TimeoutError
+            yield batch
+
+    whole, calls, read = epochs[0].read_batches, itertools.count(), []
+    monkeypatch.setattr(epochs[0], "read_batches", read_batches)
+    batches = loader_of(epochs[0]).batches
+    loop = iter(Bookmark().follow(batches)) if follows else batches.read()
+    for _ in range(2):
+        read += next(loop)
+        with pytest.raises(TimeoutError):
+            next(loop)
+    assert [*read, *itertools.chain(*loop)] == [*epochs[0]]
+
+
 def test_a_look_through_follow_is_refused_before_it_costs_a_batch(epochs):
     followed = Bookmark().follow(loader_of(epochs[0]))
     next(iter(followed))

@@ -67,3 +67,25 @@ def test_a_forked_loader_reads_through_an_asynchronous_file_system(folder):
         child.join()
         server.shutdown()
     assert child.exitcode == 0
+
+
+@pytest.mark.parametrize("fault", [503, 429, "dropped", "cut"])
+def test_a_read_outlasts_a_passing_error(folder, fault):
+    class Faulty(Ranges):
+        def do_GET(self):
+            if "shard-" not in self.path or not faults:
+                return super().do_GET()
+            if faults.pop() != "dropped":
+                self.send_response_only(206 if fault == "cut" else fault)
+                self.send_header("content-length", str(int(fault == "cut")))
+                self.end_headers()
+            return None
+
+    faults, handler = [fault] * 2, functools.partial(Faulty, directory=folder)
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        try:
+            assert [*open_folder(f"http://127.0.0.1:{server.server_port}")] == ORDER
+        finally:
+            server.shutdown()
+    assert not faults

@@ -61,6 +61,15 @@ def test_a_number_for_an_old_state_does_not_change_a_new_one(epochs):
     assert (bookmark.epoch, [*map(len, bookmark.follow(loader_of(epochs[2])))]) == (2, [10])
 
 
+def test_a_stateful_loaders_steps_since_its_snapshot_may_end_with_a_tail(epochs):
+    own = {"manifest": epochs[0].digest, "consumed": 90, "turns": [2, 30]}
+    (bookmark := Bookmark(saved_epoch=0)).load_state_dict({"0": own, "_steps_since_snapshot": 1})
+    assert ([*bookmark.follow(loader_of(epochs[0]))], bookmark.epoch) == ([], 1)
+    bookmark.load_state_dict({"0": own, "_steps_since_snapshot": 2})
+    with pytest.raises(ValueError, match="150 is no position"):
+        list(bookmark.follow(loader_of(epochs[0])))
+
+
 def test_a_state_of_several_datasets_or_none_is_refused(epochs):
     states = {str(each.number): loader_of(each).batches.state(0) for each in epochs}
     for state in states, {"weights": 1}, {}:

@@ -2,6 +2,7 @@
 
 import itertools
 import pickle
+import tracemalloc
 
 import pytest
 from chats import chats, pa, pq, shuffled_rows
@@ -144,3 +145,17 @@ def test_a_cluster_gives_the_rows_of_a_folder(epoch, cluster, name, tmp_path, mo
     cluster.run("dataset", "add", name, tmp_path / "in.parquet")
     theirs = client_of(cluster).submit(name, seed=7).wait()
     assert rows_in(whole(theirs.packed(LENGTH))) == rows_in(whole(epoch.packed(LENGTH)))
+
+
+def test_a_batch_builds_only_some_rows_of_its_window(eshuf, tmp_path, monkeypatch):
+    epoch = shuffled_rows(eshuf, tmp_path, [{"input_ids": [n] * 200} for n in range(2500)])
+    monkeypatch.setattr("eshuf.read.packed._TOKENS_A_PIECE", 2000)
+    batches = Batches(epoch.packed(200, window=1500), 4, tail="drop").read()
+    tracemalloc.start()
+    try:
+        firsts = [first for x in batches for first in x.columns["input_ids"][:, 0].tolist()]
+        _, peak = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert firsts == [record["input_ids"][0] for record in epoch]
+    assert peak < 1500 * 200 * 8

@@ -1,9 +1,11 @@
 """Reads a folder through any file system of fsspec."""
 
+import asyncio
 import contextlib
 import functools
 import os
 import pickle
+import sys
 import threading
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
@@ -11,6 +13,7 @@ from typing import Any, ClassVar
 
 from eshuf.errors import RefusedError
 from eshuf.net.api import Patience
+from eshuf.read.s3_trouble import trouble_of
 from eshuf.read.stores import S3Store, read_across_gaps
 
 
@@ -32,12 +35,24 @@ class FsspecStore:
                 raise RefusedError(f"{self.folder} has no {name}") from error
             except PermissionError as error:
                 raise RefusedError(f"{path}: {error}") from error
-            except (ConnectionError, TimeoutError) as error:
+            except Exception as error:
+                if not _is_passing(error):
+                    raise
                 failure = error
         raise patience.give_up(f"{path}: {failure}") from failure
 
     def read_each(self, name: str, ranges: Iterable[tuple[int, int]]) -> Iterator[bytes]:
         return read_across_gaps(functools.partial(self.read, name), ranges, self.gap_bytes)
+
+
+def _is_passing(error: Exception) -> bool:
+    """File systems over HTTP use aiohttp, whose errors are none of Python's own."""
+    if http := sys.modules.get("aiohttp"):
+        if isinstance(error, http.ClientResponseError):
+            return trouble_of(error.status, "") == "passing"
+        if isinstance(error, http.ClientConnectionError | http.ClientPayloadError):
+            return not isinstance(error, http.ClientSSLError)
+    return isinstance(error, ConnectionError | TimeoutError | asyncio.TimeoutError)
 
 
 @functools.cache

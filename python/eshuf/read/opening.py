@@ -47,7 +47,7 @@ def _store_of(place: str, patience_seconds: float, filesystem: object) -> Store:
             return DiskStore(Path(place).absolute())
         import fsspec
 
-        filesystem, place = fsspec.url_to_fs(place)
+        filesystem, place = fsspec.core.url_to_fs(place)
     return FsspecStore(pickle.dumps(filesystem), place, patience_seconds)
 
 

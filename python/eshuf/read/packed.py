@@ -18,6 +18,7 @@ TooLong = Literal["refuse", "cut"]
 
 IGNORED_LABEL = -100  # As PyTorch's cross entropy has it.
 _RECORDS_A_SCAN = 1024
+_TOKENS_A_PIECE = 1 << 20  # Of the rows that are built at once, at 8 bytes for each column.
 
 
 class PackedBatch(NamedTuple):
@@ -146,21 +147,40 @@ class Packed(Derived):
     def _read_windows(self, runs: Runs) -> Iterator[Columns]:
         """Neighbouring windows are one read, which runs ahead."""
         window, _, _, first_rows = self._packing()
+        count = max(1, _TOKENS_A_PIECE // self.length)
         parts = enumerate(itertools.starmap(runs.within, itertools.pairwise(first_rows)))
         for is_wanted, group in itertools.groupby(parts, lambda part: len(part[1]) > 0):
             if is_wanted and (wanted := [*group]):
                 begin, end = wanted[0][0] * window, (wanted[-1][0] + 1) * window
-                tables = self._tables(begin, min(end, len(self.epoch)), window)
-                for (number, own), table in zip(wanted, tables, strict=True):
-                    yield self._rows_of(number, own, table)
+                windows = self._windows(begin, min(end, len(self.epoch)), window)
+                for number, own in wanted:
+                    tables, first = next(windows), first_rows[number]
+                    rows = np.array(own.pick([*range(first_rows[number + 1] - first)], first))
+                    for at in range(0, len(rows), count):
+                        yield self._rows_of(number, rows[at : at + count], tables)
+                    del tables  # Before the next is read.
 
-    def _rows_of(self, number: int, runs: Runs, table: pa.Table) -> Columns:
-        """The selected rows of the window with this number, whose records are in the table."""
+    def _windows(self, begin: int, end: int, window: int) -> Iterator[list[pa.Table]]:
+        """Each in several tables, since making one of them would take twice the memory."""
+        parts: list[pa.Table] = []
+        for table in self._tables(begin, end, _RECORDS_A_SCAN):
+            while len(table):
+                parts.append(table.select([*self._types])[: window - begin % window])
+                begin, table = begin + len(parts[-1]), table[len(parts[-1]) :]
+                if begin % window == 0 or begin == end:
+                    yield parts
+                    parts = []
+
+    def _rows_of(self, number: int, wanted: NDArray[np.int64], tables: list[pa.Table]) -> Columns:
+        """These rows of the window with this number, whose records are in the tables."""
         window, lengths, rows, first_rows = self._packing()
         part, first = slice(number * window, (number + 1) * window), first_rows[number]
-        wanted = np.array(runs.pick([*range(first_rows[number + 1] - first)], first), np.int64)
         records = np.flatnonzero(np.isin(rows[part], wanted))
-        records = records[np.argsort(rows[part][records], kind="stable")]
+        firsts = np.cumsum([0, *map(len, tables)])
+        owns = np.split(records, records.searchsorted(firsts[1:-1]))
+        taken = [each.take(own - at) for each, own, at in zip(tables, owns, firsts, strict=False)]
+        order = np.argsort(rows[part][records], kind="stable")
+        table, records = pa.concat_tables(taken), records[order]
         places, lengths = wanted.searchsorted(rows[part][records]), lengths[part][records]
         is_token = np.arange(self.length) < np.bincount(places, lengths)[:, None]
         segments = np.arange(1, len(places) + 1) - places.searchsorted(places)
@@ -171,7 +191,7 @@ class Packed(Derived):
             return filled
 
         def column(name: str) -> NDArray[Any]:
-            lists = table[name].take(records)
+            lists = table[name].take(order)
             if self._too_long == "cut":
                 lists = pc.list_slice(lists, 0, self.length, return_fixed_size_list=False)
             padding = IGNORED_LABEL if name == "labels" else 0

@@ -57,6 +57,7 @@ class Documents(Samples, Protocol):
     def sources(self) -> Sources: ...
     def read_tokens(self, runs: Runs) -> Iterator[Columns]: ...
     def read_token_numbers(self, runs: Runs) -> Iterator[NDArray[np.uint64]]: ...
+    def document_with(self, token: int) -> tuple[int, int]: ...
     def _locate(self, query: str) -> list[dict[str, Any]]: ...
 
 
@@ -138,13 +139,12 @@ class Sequences(Derived):
     def stop_at(self, count: int) -> Stop:
         """For a run that has used the first `count` sequences."""
         self._check(0, count)
-        begun = self.locate(max(0, count - 1), count)
-        if not begun:
+        if (used := count * self.length - len(self._carry)) <= 0:
             return Stop(0, self._carry[count * self.length :].tolist())
-        last = begun[-1]
-        rest = Runs(count * self.length - len(self._carry), last["first_token"] + last["tokens"])
+        position, end = self.epoch.document_with(used - 1)
+        rest = Runs(used, end)
         pieces = self.epoch.read_tokens(rest) if len(rest) else ()
-        return Stop(last["position"] + 1, [id_ for ids, _ in pieces for id_ in ids.tolist()])
+        return Stop(position + 1, [id_ for ids, _ in pieces for id_ in ids.tolist()])
 
     def with_sources(self) -> WithSources:
         """As `Epoch.with_sources`, with the dataset of each input, or -1 for the carry."""

@@ -55,6 +55,11 @@ class TokenEpoch(Epoch):
     def sequences(self, length: int, carry: Sequence[int] = ()) -> Sequences:
         return Sequences(self, length, carry)
 
+    def document_with(self, token: int) -> tuple[int, int]:
+        """The position of the document that has this token of the stream, and where it ends."""
+        [found] = self._locate(f"begin={token}&end={token + 1}&sequence_length=1")
+        return found["position"], found["first_token"] + found["tokens"]
+
     @abstractmethod
     def read_tokens(self, runs: Runs) -> Iterator[Tokens]:
         """The selected tokens of the stream, checked, in pieces of any size. Reads ahead."""

@@ -1,14 +1,14 @@
 """Tokens in a folder. Documents end at their EOS, or where Megatron's .idx files say."""
 
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import replace
 from itertools import accumulate
 
 import numpy as np
 
 from eshuf.errors import RefusedError
-from eshuf.read.folder_epoch import FolderEpoch, IndexedShard, Span
+from eshuf.read.folder_epoch import FolderEpoch, IndexedShard, Span, T
 from eshuf.read.runs import Runs
 from eshuf.read.token_epoch import TokenEpoch, Tokens
 
@@ -24,18 +24,35 @@ class TokenFolderEpoch(TokenEpoch, FolderEpoch):
         )
 
     def read_tokens(self, runs: Runs) -> Iterator[Tokens]:
+        def pick(runs: Runs, _span: Span, first: int, tokens: Tokens) -> list[Tokens]:
+            ids, starts = tokens
+            return [Tokens(ids[part], starts[part]) for part in runs.slices(first, len(ids))]
+
+        return self._read_by_tokens(runs, pick)
+
+    def document_with(self, token: int) -> tuple[int, int]:
+        def find(_runs: Runs, span: Span, first: int, tokens: Tokens) -> list[tuple[int, int]]:
+            ends = first + np.append(np.flatnonzero(tokens.starts)[1:], len(tokens.ids))
+            number = int(ends.searchsorted(token, "right"))
+            return [(span.indexed.first_position + span.records[number], int(ends[number]))]
+
+        return next(self._read_by_tokens(Runs(token, token + 1), find))
+
+    def _read_by_tokens(
+        self, runs: Runs, pick: Callable[[Runs, Span, int, Tokens], list[T]]
+    ) -> Iterator[T]:
+        """`pick` gets each span with the place of its first token in the stream."""
         width = self.dtype.itemsize
         firsts = [0, *accumulate(shard.bytes // width for shard in self.shards)]
 
         def edges(indexed: IndexedShard) -> list[int]:
             return [firsts[indexed.number] + offset // width for offset in indexed.offsets]
 
-        def pick(runs: Runs, span: Span, content: bytes) -> list[Tokens]:
-            ids, starts = self._tokens_of(span, content)
+        def cut(runs: Runs, span: Span, content: bytes) -> list[T]:
             first = firsts[span.indexed.number] + span.begin // width
-            return [Tokens(ids[part], starts[part]) for part in runs.slices(first, len(ids))]
+            return pick(runs, span, first, self._tokens_of(span, content))
 
-        return self._read_spans(runs, firsts, edges, pick)
+        return self._read_spans(runs, firsts, edges, cut)
 
     def _split(self, span: Span, content: bytes) -> list[bytes]:
         ids, starts = self._tokens_of(span, content)

@@ -5,7 +5,6 @@ from collections.abc import Iterator, Mapping
 from typing import Any, Literal, TypedDict, get_args
 
 from eshuf.newer_typing import Self
-from eshuf.read.never_short import NeverShort
 from eshuf.read.runs import Runs
 from eshuf.read.samples import Batch, Samples
 from eshuf.train import under_accelerate
@@ -161,46 +160,21 @@ class Batches:
                 f"{self.epoch.digest}: the data, seed, epoch or sequences differ"
                 + (advice if rematched else "")
             )
-        if not 0 <= place.consumed <= len(self.epoch):
+        if not 0 <= place.consumed <= len(self.epoch) + place.overshoot:
             raise ValueError(f"{place.consumed} is no position in {len(self.epoch)} records")
-        return place.consumed
+        return min(place.consumed, len(self.epoch))
 
     def read(self, consumed: int | None = None, every: int = 1) -> Iterator[Batch]:
         """This rank's slice of the global batch at `consumed`, and of every `every`-th after it.
 
         `consumed` defaults to 0, except in one of several loader workers.
         """
-        return NeverShort(self._read(consumed, every))
-
-    def _read(self, consumed: int | None, every: int) -> Iterator[Batch]:
-        if consumed is None and loader_workers() > 1:
-            raise RuntimeError(
-                "each loader worker would give the same batches: use an EpochLoader. If you "
-                "divide them among the workers yourself, say where to begin, as in read(0)"
-            )
-        start = consumed or 0
-        self.check_reader()
-        yield from self._compared(start) if every == 1 else self.read_alone(start, every)
+        return _Read(self, consumed, every)
 
     def placed(self, start: int, **_: bool) -> Iterator[tuple[int, Batch]]:
         """For a `Bookmark`: the batches after `start` records, each with the position after it."""
-        return NeverShort(self._placed(start))
-
-    def _placed(self, start: int) -> Iterator[tuple[int, Batch]]:
-        for batch in self._compared(start):
-            start = self.end_of_batch(start)
-            yield start, batch
-
-    def _compared(self, start: int) -> Iterator[Batch]:
-        comparison = Comparison(self, start)
-        comparison.before_batch(0)
-        try:
-            for number, batch in enumerate(self.read_alone(start), 1):
-                yield batch
-                comparison.before_batch(number)
-        except Exception:
-            comparison.after_failure()
-            raise
+        read = _Read(self, start, 1)
+        return map(lambda batch: (read.position, batch), read)  # noqa: C417 (It outlasts errors.)
 
     def read_alone(self, consumed: int, every: int = 1) -> Iterator[Batch]:
         """As `read`, without comparing with the other ranks."""
@@ -228,3 +202,47 @@ class Batches:
             parts += self.epoch.read_batches(Runs(begin, begin + count), count)
             first += count
         return self.epoch.join(parts)
+
+
+class _Read(Iterator[Batch]):
+    """After any error, the next call begins anew at the same batch."""
+
+    def __init__(self, batches: Batches, start: int | None, every: int) -> None:
+        self._batches, self._has_start, self._every = batches, start is not None, every
+        self.position, self._given = start or 0, 0  # Of the next batch.
+        self._comparison = Comparison(batches, self.position) if every == 1 else None
+        self._source: Iterator[Batch] | None = None
+
+    def __next__(self) -> Batch:
+        batches = self._batches
+        if not self._has_start and loader_workers() > 1:
+            raise RuntimeError(
+                "each loader worker would give the same batches: use an EpochLoader. If you "
+                "divide them among the workers yourself, say where to begin, as in read(0)"
+            )
+        if self._comparison:
+            self._comparison.before_batch(self._given)
+        elif not self._given:
+            batches.check_reader()
+        source, self._source = self._source or self._begin(), None
+        try:
+            batch = next(source)
+        except StopIteration:
+            self.close()
+            raise
+        except Exception:
+            if self._comparison:
+                self._comparison.after_failure()
+            raise
+        self._source, self._given = source, self._given + 1
+        step = self._every * batches.global_batch_size
+        self.position = min(self.position + step, len(batches.epoch))
+        return batch
+
+    def _begin(self) -> Iterator[Batch]:
+        read, start = self._batches.read_alone, self.position
+        return read(start) if self._every == 1 else read(start, self._every)
+
+    def close(self) -> None:
+        """Ends the read, as for a generator."""
+        self._source, self._comparison, self.position = None, None, len(self._batches.epoch)

@@ -37,6 +37,7 @@ def own_state(state: Mapping[str, Any]) -> dict[str, Any]:
     if "turns" in own:
         _, batch_size = own["turns"]
         own["consumed"] += batch_size * max(0, state.get("_steps_since_snapshot", 0))
+        own["overshoot"] = batch_size - 1  # The last of those steps may have been a tail.
     return own
 
 

@@ -27,9 +27,12 @@ class Place:
     manifest: str = ""  # The epoch's digest. Any epoch fits the start of a pass.
     order: str | None = None  # The epoch's, which also fits other numbers of shards.
     match: Match | None = None
+    overshoot: int = 0  # By which `consumed` of an old state may lie beyond the epoch's end.
 
     def saved(self) -> State:
         rest = {name: value for name, value in vars(self).items() if name != "consumed"}
+        if not self.overshoot:
+            del rest["overshoot"]
         return {"manifest": self.manifest, "order": json.dumps(rest), "consumed": self.consumed}
 
     @classmethod
