@@ -1,0 +1,13 @@
+# A prefetcher behind `follow` skips batches at a resume
+
+Severity: wrong answer. Open.
+
+**Found by** a review of the project's own records (by a model).
+
+**How it showed.** The batches in its queue were never trained on.
+
+**Cause.** `follow` counts a batch as it gives it out.
+
+**Fix.** A generator or iterator that reads ahead [is now refused](../../prefetchers-behind-follow.md). A loop that holds the next batch itself still cannot be seen.
+
+**Test.** `test_a_prefetcher_is_refused_by_its_third_batch`. `test_a_prefetcher_behind_follow_in_the_same_thread_costs_no_batch` shows the rest.
