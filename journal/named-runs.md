@@ -15,7 +15,7 @@ The default name is a hash of the request as written, without exclusions, `--aft
 | Python pins patterns and weights to names and repeats | Send the request twice; send the name | The default name is an ordinary value of `run`, with the prefix `auto:`, and the match keeps it. |
 | The name of a run with `mixture=` | All phases; none; the first | The first. Phases may be added, and a function has no last one. |
 
-**Cost.** Two unnamed runs that differ only in exclusions are now one run. Three tests of such ablations now name theirs.
+**Cost.** Two unnamed runs that differ only in exclusions are now one run. Three tests of such ablations now name theirs. That was a mistake, and [was taken back](bugs/runs/unnamed-runs-remove-each-other.md).
 
 ## Where a phase starts
 

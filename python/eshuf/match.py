@@ -15,7 +15,8 @@ Fields: TypeAlias = dict[str, Any]
 # from before that. With `mixture`, it has the names for each of the `patterns` in place of those
 # fields. From `epochs`, it also has the `noted` digests of datasets that it does not depend on yet,
 # the digests of those that the run has `partly_used`, the number of its `epoch`, what it has
-# `taken` of each dataset (see client/takings.py), and any `mixtures` so far. It is plain JSON.
+# `taken` of each dataset (see client/takings.py), any `mixtures` so far, and its jobs' `inputs`.
+# It is plain JSON.
 Match: TypeAlias = dict[str, Any]
 
 AMOUNTS = {"weights", "size", "records", "max_repeat"}  # These come down to repeats.

@@ -80,9 +80,9 @@ def test_an_epoch_with_after_goes_once_its_run_goes_on_without(team):
     await_epochs(team, [2])
 
 
-def test_a_run_stays_one_when_its_pattern_matches_more(team, client):
-    options = {"seed": 1, "keep_last": 2, "weights": [1], "records": 50}
-    commit(team, "w*", "--seed=1", "--keep-last=2", "--weights=1", "--records=50")
+def test_a_named_run_stays_one_when_its_pattern_matches_more(team, client):
+    options = {"seed": 1, "keep_last": 2, "weights": [1], "records": 50, "run": "main"}
+    commit(team, "w*", "--seed=1", "--keep-last=2", "--weights=1", "--records=50", "--run=main")
     for number in 1, 2, 3:
         team.run("dataset", "add", f"web{number}", "-", input=b"more %d\n" % number)
         next(client.epochs("w*", [number], **options))
@@ -91,10 +91,56 @@ def test_a_run_stays_one_when_its_pattern_matches_more(team, client):
 
 @pytest.mark.parametrize("run", [None, "main"])
 @pytest.mark.parametrize("mixture", [None, [{"repeat": [x / 10]} for x in (1, 2, 3)]])
-def test_a_run_that_resumes_with_takedowns_and_no_match_stays_one(team, client, run, mixture):
+def test_a_run_that_resumes_with_takedowns_stays_one_by_its_name_or_match(
+    team, client, run, mixture
+):
     options = {"seed": 1, "keep_last": 2, "run": run, "mixture": mixture}
     for number in range(3):
-        next(client.epochs("web", [number], exclude={"web": range(number + 1)}, **options))
+        epoch = next(client.epochs("web", [number], exclude={"web": range(number + 1)}, **options))
+        options["match"] = None if run else epoch.match
+    await_epochs(team, [1, 2])
+
+
+def test_a_run_stays_one_when_its_phases_change_datasets(team, client):
+    for dataset in "code", "books":
+        team.run("dataset", "add", dataset, "-", input=dataset.encode())
+    mixture = [{"datasets": [each]} for each in ("web", "code", "books", "web")]
+    list(client.epochs("web", range(4), seed=1, keep_last=2, mixture=mixture))
+    await_epochs(team, [2, 3])
+
+
+@pytest.mark.parametrize("slow", [[], [0], [1, 2]], ids=["baseline", "fewer", "others"])
+@pytest.mark.parametrize("way", ["submit", "epochs", "phases"])
+def test_an_ablation_removes_no_epoch_of_another(team, client, slow, way):
+    def shuffle(numbers, excluded):
+        options = {"seed": 1, "keep_last": 2, "exclude": {"web": excluded}}
+        if way == "submit":
+            return [client.submit("web", epoch=number, **options).wait() for number in numbers]
+        mixture = [{}] * 5 if way == "phases" else None
+        return list(client.epochs("web", numbers, mixture=mixture, **options))
+
+    shuffle([0], slow)
+    shuffle([1, 2, 3, 4], [0, 1])
+    await_epochs(team, [0, 3, 4])
+
+
+@pytest.mark.parametrize("is_same", [False, True])
+def test_a_run_on_a_replaced_dataset_removes_only_epochs_of_the_same_records(team, is_same):
+    flags = "web", "--seed=1", "--keep-last=1"
+    commit(team, *flags)
+    team.run("dataset", "rm", "web")
+    team.run("dataset", "add", "web", "-", input=RECORDS if is_same else RECORDS + b"more\n")
+    for number in 1, 2:
+        commit(team, *flags, "--epoch", number)
+    await_epochs(team, [2] if is_same else [0, 2])
+
+
+def test_a_takedown_with_after_carries_a_run_on(team, tmp_path):
+    (tmp_path / "list").write_text("web:3\n")
+    flags = "web", "--seed=1", "--repeat=0.5", "--keep-last=2"
+    takedown = "--exclude", tmp_path / "list"
+    commit(team, *flags, "--epoch=1", *takedown, "--after", commit(team, *flags))
+    commit(team, *flags, "--epoch=2", *takedown)
     await_epochs(team, [1, 2])
 
 

@@ -26,7 +26,7 @@ def client(cluster, team):
 def test_a_run_at_its_quota_removes_no_epoch_of_another(cluster, team, client, other):
     (first := client.submit("web", seed=1)).wait()
     fork = {"epoch": 1, "after": f"{first.name}:500", "repeat": [1]}
-    options = fork if other == "fork" else {"exclude": {"web": [3]}, "run": "ablation"}
+    options = fork if other == "fork" else {"exclude": {"web": [3]}}
     (kept := client.submit("web", seed=1, keep_last=5, **options)).wait()
     first.remove()
     cluster.run("team", "set", team.name, "--max-stored", "450kB")
@@ -37,7 +37,7 @@ def test_a_run_at_its_quota_removes_no_epoch_of_another(cluster, team, client, o
 @pytest.mark.parametrize("options", [{}, {"repeat": [0.9]}], ids=["whole", "a sample"])
 def test_a_run_with_exclusions_removes_its_own_epochs_at_its_quota(cluster, team, client, options):
     run = options | {"seed": 1, "keep_last": 2}
-    (kept := client.submit("web", exclude={"web": [4]}, run="ablation", **run)).wait()
+    (kept := client.submit("web", exclude={"web": [4]}, **run)).wait()
     cluster.run("team", "set", team.name, "--max-stored", "450kB")
     assert len([*client.epochs("web", range(4), exclude={"web": [3]}, **run)]) == 4
     assert kept.status()["state"] == "committed"

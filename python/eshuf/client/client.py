@@ -247,11 +247,13 @@ class Client:
         reopen = partial(self._open_with_match, series, number)
         match, is_new = series.match_of(number)
         growth = partial(series.growth, number)
-        origin = (
-            Origin(series.names, match, is_new, reopen, series.given, growth) if match else None
-        )
         while True:
-            job = Job(self._api, self._submit_within_quota(series, number), origin)
+            name = self._submit_within_quota(series, number)
+            match = match and match | {"inputs": series.inputs}
+            origin = (
+                Origin(series.names, match, is_new, reopen, series.given, growth) if match else None
+            )
+            job = Job(self._api, name, origin)
             with contextlib.suppress(NotFoundError):
                 job._await_commit()
                 return job, job._open(partial(self._reshuffle, series, number))

@@ -23,6 +23,8 @@ from eshuf.match import (
     spellings,
 )
 
+_INPUTS_KEPT = 32  # The cluster follows a run from each of its jobs to the next.
+
 
 def _without_team(name: str) -> str:
     return name.rpartition("/")[2]
@@ -53,6 +55,7 @@ class Series:
         self._digests: dict[str, str] = {}  # Of the datasets that must stay as they are.
         self._noted: dict[str, str] = {}  # Of those that the run has seen before this process.
         self._partly_used: set[str] = set()  # Digests, from every match that it was given.
+        self.inputs: list[str] = []  # Of the run's jobs, which `keep_last` counts together.
         self._takings = Takings(self._stage, fields["seed"], match)
         if match and self._is_of_earlier_stage(match):
             noted = match.get("noted", {}) | match.get("digests", {})
@@ -99,6 +102,7 @@ class Series:
     def _recall(self, match: Match) -> None:
         """A noted dataset may have changed, unless its records are left out by their places."""
         self._noted = match.get("noted", {})
+        self._note_inputs(match.get("inputs", ()))
         self._partly_used.update(match.get("partly_used", ()))
         listed = {_without_team(name) for name, numbers in self._excluded.items() if numbers}
         self._digests = {
@@ -106,6 +110,10 @@ class Series:
             for name, digest in self._noted.items()
             if self._holds_out_by_place() or _without_team(name) in listed
         } | match.get("digests", {})  # 0.4.0 saved none.
+
+    def _note_inputs(self, inputs: Iterable[str]) -> None:
+        new = [each for each in inputs if each not in self.inputs]
+        self.inputs = [*self.inputs, *new][-_INPUTS_KEPT:]
 
     def _begin(self, match: Match | None) -> None:
         self._fields = request = self._request
@@ -175,15 +183,21 @@ class Series:
         """
         if self._fields.get("keep_last") is None:
             return []
-        preview = self._post_checked(self._fields_for(number) | {"epoch": number, "dry_run": True})
+        preview = self._post_checked(self._request_for(number) | {"dry_run": True})
         return [*preview["replaces"], *(preview["twins"] if with_twins else ())]
 
     def submit(self, number: int) -> str:
         """The name of the epoch's job."""
-        request = self._fields_for(number) | {"epoch": number}
+        request = self._request_for(number)
         if self._ids or self._digests:  # So that no job is started on the wrong dataset.
             self._post_checked(request | {"dry_run": True})
-        return str(self._post_checked(request)["job"])
+        job = self._post_checked(request)
+        self._note_inputs([job["input"]] if "input" in job else [])
+        return str(job["job"])
+
+    def _request_for(self, number: int) -> Fields:
+        continued = {"continues": self.inputs} if self.inputs else {}
+        return self._fields_for(number) | {"epoch": number} | continued
 
     def _fields_for(self, number: int) -> Fields:
         return self._fields

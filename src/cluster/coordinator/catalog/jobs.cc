@@ -133,27 +133,51 @@ Task<> AddAncestors(Jobs& jobs, Record& job) {
   }
 }
 
-// An epoch's successors are later in number, and were not submitted before it: a run that goes back
-// to an earlier epoch needs that one too. The last of them says how many are kept. Forks share
-// their default name, so under that name an epoch that went on after another succeeds only its
-// ancestors and what they succeed.
-bool IsSucceeded(const Record& job, const std::vector<StoredJob>& series) {
-  const auto is_later = [&](const StoredJob& other) {
-    return other->epoch() > job.epoch() && other->series_rank() >= job.series_rank();
+bool HaveSameInput(const Record& one, const Record& other) {
+  if (one.input() != 0 && other.input() != 0) return one.input() == other.input();
+  const auto exclusions = [](const Record& job) {
+    std::string text;
+    for (int index = 0; const pb::Mixture::Source& source : job.mix().sources()) {
+      if (source.has_excluded()) text += fmt::format("{}:{}", index, source.excluded().sha256());
+      ++index;
+    }
+    return text;
   };
+  return TeamAndInputs(one) == TeamAndInputs(other) && exclusions(one) == exclusions(other);
+}
+
+// Both jobs are of one series. Ablations, forks and runs on a replaced dataset share their default
+// name, so under that name a job must have the other's records, or say that it goes on from them.
+bool Continues(const Record& later, const Record& job) {
+  return HasNamedRun(job) || HaveSameInput(later, job) ||
+         std::ranges::count(later.continues(), job.input()) > 0;
+}
+
+// An epoch's successors are later in number, and were not submitted before it: a run that goes back
+// to an earlier epoch needs that one too. The last of them says how many are kept. Under a default
+// name, an epoch that went on after another succeeds only its ancestors and what they succeed.
+bool IsSucceeded(const Record& job, const std::vector<StoredJob>& series) {
+  std::multimap<uint64_t, const Record*> later;
+  for (const StoredJob& other : series) {
+    if (other->epoch() > job.epoch() && other->series_rank() >= job.series_rank())
+      later.emplace(other->epoch(), &other.record);
+  }
   // 0.5.0 promised that only its descendants would succeed such an epoch.
   const bool is_old_fork = job.run().empty() && !job.after_request().empty();
-  std::set<uint64_t> trunk{job.id()};
-  for (const StoredJob& other : series | std::views::filter(is_later)) {
-    if (HasNamedRun(job) || (!is_old_fork && other->after_request().empty()))
-      trunk.insert(other->id());
-  }
-  const auto is_of_trunk = [&](uint64_t id) { return trunk.contains(id); };
+  std::set<uint64_t> ids{job.id()};
+  std::vector<const Record*> inputs{&job};  // One job for each input of those.
   std::map<uint64_t, uint32_t> successors;
-  for (const StoredJob& other : series | std::views::filter(is_later)) {
-    if (!is_of_trunk(other->id()) && std::ranges::none_of(other->ancestors(), is_of_trunk))
+  for (const auto& [epoch, other] : later) {
+    const bool may_continue = HasNamedRun(job) || (!is_old_fork && other->after_request().empty());
+    const auto is_continued = [&](const Record* one) { return Continues(*other, *one); };
+    const auto is_known = [&](uint64_t id) { return ids.contains(id); };
+    if (!(may_continue && std::ranges::any_of(inputs, is_continued)) &&
+        std::ranges::none_of(other->ancestors(), is_known)) {
       continue;
-    successors[other->epoch()] = std::max(successors[other->epoch()], other->keep_last());
+    }
+    ids.insert(other->id());
+    if (!HasNamedRun(job) && !HaveSameInput(*other, *inputs.back())) inputs.push_back(other);
+    successors[epoch] = std::max(successors[epoch], other->keep_last());
   }
   return !successors.empty() && successors.size() >= successors.rbegin()->second;
 }
@@ -236,6 +260,7 @@ Record InBrief(Record job) {
   job.clear_datasets();
   job.clear_seed();
   job.clear_run();
+  job.clear_continues();
   job.clear_mix();
   job.clear_list_pieces();
   job.clear_ancestors();
@@ -408,7 +433,8 @@ Task<Jobs::Replaced> Jobs::ReplacedBy(Record job) {
     if (other->id() == job.id()) continue;
     if (IsSucceeded(other.record, after)) {
       replaced.older.emplace_back(other->id());
-    } else if (other->epoch() == job.epoch() && MixText(other.record) != MixText(job)) {
+    } else if (other->epoch() == job.epoch() && MixText(other.record) != MixText(job) &&
+               Continues(job, other.record)) {
       replaced.twins.emplace_back(other->id());
     }
   }
