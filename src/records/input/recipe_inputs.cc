@@ -24,6 +24,12 @@ Inputs ListOwnFiles(const Recipe& recipe, std::string_view format_name,
   std::vector<std::string> paths;
   std::vector<int> sources;  // Of each path.
   for (int source = 0; const std::vector<std::string>& files : recipe.files) {
+    if (files.empty()) {
+      throw Error(ErrorKind::kNotFound,
+                  "the recipe names no files of the source {}, as for a team that does not see "
+                  "that dataset. Name an input for each source",
+                  recipe.mix.sources(source).name());
+    }
     paths.insert(paths.end(), files.begin(), files.end());
     sources.resize(paths.size(), source++);
   }

@@ -18,7 +18,7 @@ constexpr Duration kSweepPeriod = 60 * kUpkeepPeriod;
 
 Task<HttpResponse> GetRecipe(CoordinatorContext& coordinator, const ApiCall& call) {
   const StoredJob job = co_await coordinator.catalog.jobs.Find(call.caller, call.arguments[0]);
-  Recipe recipe = co_await RecipeOf(coordinator, job.record);
+  Recipe recipe = co_await RecipeOf(coordinator, call.caller, job.record);
   const std::string& team = call.caller.team.name();
   if (team != job->team()) ShortenNames(job->team(), team, recipe.mix);
   std::optional<FilesByName> resting;  // For `shuffle --after`.

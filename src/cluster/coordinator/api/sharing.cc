@@ -2,13 +2,18 @@
 #include <nlohmann/json.hpp>
 #include <set>
 #include <string>
+#include <type_traits>
+#include <vector>
 
 #include "cluster/coordinator/api/changes.h"
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/closed_teams.h"
 #include "cluster/coordinator/catalog/grants.h"
 #include "cluster/coordinator/cleanup/withdrawn_jobs.h"
+#include "cluster/coordinator/holdings/search.h"
 #include "cluster/coordinator/restore/revocations.h"
+#include "records/format/parquet_header.h"
+#include "records/order/mixture.h"
 
 namespace eshuf {
 namespace {
@@ -16,6 +21,36 @@ namespace {
 Task<> SettleUnsharing(CoordinatorContext& coordinator) {
   co_await FailWithdrawnJobs(coordinator);
   co_await ShareRevocations(coordinator);
+}
+
+bool HasAllRecords(const pb::Mixture& mix, int source) {
+  if (mix.holdout() != 0 || NetRepeatOf(mix, source) < kBillion) return false;
+  return mix.sources().empty() ||
+         (!mix.sources(source).has_excluded() && mix.sources(source).stops().empty());
+}
+
+// Every shard lists the categories of whole datasets, and all teams get the same shards.
+Task<> RefuseIfItTellsMore(CoordinatorContext& coordinator, const pb::JobRecord& job,
+                           const std::string& team) {
+  if (!job.has_mix() || team == job.team()) co_return;
+  Principal reader;
+  reader.team.set_name(team);
+  std::vector<StoredDataset> datasets = co_await DatasetsOf(coordinator, job);
+  for (int source = 0; source < job.datasets_size(); ++source) {
+    pb::DatasetRecord& dataset = datasets[source].record;
+    if (!IsParquet(dataset.contents().format())) co_return;
+    if (HasAllRecords(job.mix(), source) || reader.Sees(dataset)) continue;
+    co_await coordinator.catalog.datasets.AddHeader(dataset);
+    const pb::ParquetSchema schema = ParseParquetHeader(dataset.contents().format().header());
+    for (const pb::ParquetField& column : schema.row().children()) {
+      if (column.categories().values().empty()) continue;
+      throw Error(ErrorKind::kConflict,
+                  "job {} leaves out rows of {}, but its shards list all categories of the column "
+                  "`{}`, also those that only such rows have. Share that dataset with {} first, "
+                  "or load it with that column as plain text, or without it",
+                  IdText(job.id()), job.datasets(source).name(), column.name(), team);
+    }
+  }
 }
 
 // `table` is the catalog's datasets or jobs.
@@ -34,6 +69,8 @@ Task<HttpResponse> SetSharing(Table& table, CoordinatorContext& coordinator, con
     std::set<std::string> readers(thing->shared_with().begin(), thing->shared_with().end());
     if (share) {
       co_await RefuseIfClosed(coordinator.catalog.meta, thing->team());
+      if constexpr (std::is_same_v<Table, Jobs>)
+        co_await RefuseIfItTellsMore(coordinator, thing.record, team);
       readers.insert(team);
     } else if (readers.erase(team) == 0) {
       co_await teams.Get(team);  // A misspelt name must not look like a success.

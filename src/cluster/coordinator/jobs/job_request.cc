@@ -305,7 +305,8 @@ Task<> AddAfter(CoordinatorContext& coordinator, const Principal& caller, nlohma
     for (const StoredJob& job : jobs) {
       if (job->after_request() != draft.job.after_request() || IsAborted(job.record)) continue;
       draft.mix = {};
-      draft.mix.recipe = std::make_shared<Recipe>(co_await RecipeOf(coordinator, job.record));
+      draft.mix.recipe =
+          std::make_shared<Recipe>(co_await RecipeOf(coordinator, caller, job.record));
       draft.mix.exclude = std::make_shared<NumberSets>(
           co_await GetLists(coordinator.host, coordinator.catalog.meta, job.record));
       co_return;

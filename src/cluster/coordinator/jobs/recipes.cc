@@ -102,7 +102,8 @@ Task<uint64_t> FingerprintOf(CoordinatorContext& coordinator, const StoredDatase
   co_return digest.Fingerprint();
 }
 
-Task<Recipe> RecipeOf(CoordinatorContext& coordinator, const pb::JobRecord& job) {
+Task<Recipe> RecipeOf(CoordinatorContext& coordinator, const Principal& caller,
+                      const pb::JobRecord& job) {
   std::vector<StoredDataset> datasets;
   Recipe recipe = co_await OutlineOf(coordinator, job, datasets);
   pb::Format format;
@@ -114,7 +115,11 @@ Task<Recipe> RecipeOf(CoordinatorContext& coordinator, const pb::JobRecord& job)
     format = recipe.files.empty() ? own : JoinFormats(format, own);
     const DropsByRecord drops = co_await DropsOf(coordinator, dataset, document->rest());
     drops_remainder |= std::ranges::count(std::views::values(drops), true) > 0;
-    header_rows = std::max(header_rows, AddFiles(document->rest(), recipe, drops));
+    Recipe unseen;
+    const bool is_seen = caller.Sees(dataset.record);
+    header_rows =
+        std::max(header_rows, AddFiles(document->rest(), is_seen ? recipe : unseen, drops));
+    if (!is_seen) recipe.files.emplace_back();
   }
   if (header_rows != pb::InputFile::KEPT) recipe.skip_headers.clear();
   if (!drops_remainder || TokenBytesOf(format) == 0) recipe.keep_remainders.clear();

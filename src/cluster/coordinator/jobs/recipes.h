@@ -15,8 +15,10 @@ namespace eshuf {
 
 Task<uint64_t> FingerprintOf(CoordinatorContext& coordinator, const StoredDataset& dataset);
 
-// Throws kConflict if the job failed or was cancelled.
-Task<Recipe> RecipeOf(CoordinatorContext& coordinator, const pb::JobRecord& job);
+// It names the files only of datasets that the caller sees. Throws kConflict if the job failed or
+// was cancelled.
+Task<Recipe> RecipeOf(CoordinatorContext& coordinator, const Principal& caller,
+                      const pb::JobRecord& job);
 
 // Of those resting sources that have a name, and whose datasets are still kept.
 using FilesByName = std::map<std::string, std::vector<std::string>>;
