@@ -1,5 +1,6 @@
 """Any loader may read an `EpochDataset`, unless it could restart or divide it unseen."""
 
+import contextlib
 import sys
 from functools import partial
 from pathlib import Path
@@ -148,15 +149,17 @@ def test_persistent_workers_from_before_the_process_group_are_refused(
     store = torch.distributed.HashStore()
     torch.distributed.init_process_group("gloo", store=store, rank=0, world_size=1)
     try:
-        wait_until(lambda: "pt_gloo" in thread_names(), "the group's threads have begun")
+        wait_until(has_threads_of_gloo, "the group's threads have begun")
         with pytest.raises(RuntimeError, match="before the loader's first loop"):
             next(iter(loader))
     finally:
         torch.distributed.destroy_process_group()
+    assert len([*DataLoader(own, None, num_workers=1)]) == 3
 
 
-def thread_names():
-    return "".join(each.read_text() for each in Path("/proc/self/task").glob("*/comm"))
+def has_threads_of_gloo():
+    with contextlib.suppress(OSError):  # Another thread has just ended.
+        return any("pt_gloo" in each.read_text() for each in Path("/proc/self/task").glob("*/comm"))
 
 
 def test_several_ranks_are_neither_divided_again_nor_kept_from_comparing(folders, tmp_path):
