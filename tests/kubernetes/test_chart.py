@@ -41,15 +41,25 @@ def test_the_chart_has_the_programs_version_and_only_its_flags(eshuf):
 
 def test_by_default_it_has_tls_budgets_and_one_pod_of_a_kind_on_a_node():
     objects = render()
-    for pool in "meta", "workers", "spot":
+    for pool in "meta", "workers":
         assert objects["PodDisruptionBudget", f"my-{pool}"]["spec"]["maxUnavailable"] == 1
+    for pool in "meta", "workers", "spot":
         assert "podAntiAffinity" in pod_of(objects, pool)["affinity"]
         assert "--tls-key=/tls/tls.key" in pod_of(objects, pool)["containers"][0]["args"]
     assert objects["Secret", "my"]["data"] != render()["Secret", "my"]["data"]
 
 
-def test_it_takes_the_users_secrets_and_leaves_a_pools_size_to_an_autoscaler():
-    objects = render("existingSecret=a", "tls.existingSecret=b", "spot.replicas=auto")
+def test_a_spot_worker_hears_every_notice_and_does_not_fill_its_node():
+    objects = render("spot.replicas=2", "spot.storage=7Gi")
+    assert ("PodDisruptionBudget", "my-spot") not in objects
+    [data] = [each for each in pod_of(objects, "spot")["volumes"] if each["name"] == "data"]
+    claim = data["ephemeral"]["volumeClaimTemplate"]["spec"]
+    assert claim["resources"]["requests"]["storage"] == "7Gi"
+
+
+@pytest.mark.parametrize("replicas", ["auto", "null"])
+def test_it_takes_the_users_secrets_and_leaves_a_pools_size_to_an_autoscaler(replicas):
+    objects = render("existingSecret=a", "tls.existingSecret=b", f"spot.replicas={replicas}")
     assert "Secret" not in {kind for kind, _ in objects}
     volumes = pod_of(objects, "spot")["volumes"]
     assert {each["secret"]["secretName"] for each in volumes if "secret" in each} == {"a", "b"}

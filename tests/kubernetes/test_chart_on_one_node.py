@@ -161,7 +161,7 @@ def release(tmp_path_factory):
         shutil.rmtree(folder / "images")
         restricted = "pod-security.kubernetes.io/enforce=restricted"
         node.run("kubectl", "label", "namespace", "default", restricted)
-        node.add_volumes(20)
+        node.add_volumes(40)
         release = Release(node)
         release.helm()
         release.add_team()
@@ -202,7 +202,8 @@ def test_spot_workers_drain_when_they_all_get_notice(release):
     release.helm("spot.replicas=4")
     release.load()
     spot = ["pods", "-l", "app.kubernetes.io/component=spot"]
-    assert [*release.node.folder.glob("kubelet/pods/*/volumes/*/data/eshuf/worker-0/blobs/*/*")]
+    volume = release.node.get("pvc", "eshuf-spot-0-data")["spec"]["volumeName"]
+    assert [*release.node.folder.glob(f"volumes/{volume}/eshuf/worker-0/blobs/*/*")]
     with release.under_load():
         release.node.run("kubectl", "delete", *spot)
         release.await_pods()

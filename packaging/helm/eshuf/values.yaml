@@ -55,10 +55,13 @@ workers:
   resources:
     requests: {cpu: "4", memory: 10Gi}
 
-# Workers on machines that may be taken away. They use the node's disk, and drain whenever they stop.
+# Workers on machines that may be taken away. Their volumes go with their pods, so they drain
+# whenever they stop.
 spot:
   replicas: 0
   memory: 8GB
+  storage: 500Gi
+  storageClassName: ""
   # A little below the machines' notice.
   drainSeconds: 100
   resources:

@@ -101,7 +101,11 @@ containers:
       {{- end }}
 volumes:
   {{- if eq .name "spot" }}
-  - {name: data, emptyDir: {}}
+  # On the node's own disk, the kubelet would evict a full worker without any grace.
+  - name: data
+    ephemeral:
+      volumeClaimTemplate:
+        spec: {{- include "eshuf.claim" .pool | nindent 10 }}
   {{- end }}
   - {name: tmp, emptyDir: {}}
   - {name: scripts, configMap: {name: {{ $release }}-scripts, defaultMode: 0555}}
@@ -112,4 +116,14 @@ volumes:
   {{- range $values.volumes }}
   - {{ toJson . }}
   {{- end }}
+{{- end }}
+
+{{/* The spec of the claim for a pod's data. It takes the values of its pool. */}}
+{{- define "eshuf.claim" -}}
+accessModes: [ReadWriteOnce]
+{{- with .storageClassName }}
+storageClassName: {{ quote . }}
+{{- end }}
+resources:
+  requests: {storage: {{ .storage }}}
 {{- end }}

@@ -8,6 +8,8 @@
 {{- $pool := index $.Values $name }}
 {{- $labels := print (include "eshuf.labels" $) "\napp.kubernetes.io/component: " $name }}
 {{- $running := lookup "apps/v1" "StatefulSet" $.Release.Namespace (print $.Release.Name "-" $name) }}
+{{- /* A spot machine goes whether or not its pod's eviction is allowed. */}}
+{{- if ne $name "spot" }}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
@@ -18,6 +20,7 @@ spec:
   maxUnavailable: 1
   selector:
     matchLabels: {{- $labels | nindent 6 }}
+{{- end }}
 ---
 apiVersion: apps/v1
 kind: StatefulSet
@@ -26,7 +29,7 @@ metadata:
   labels: {{- $labels | nindent 4 }}
 spec:
   serviceName: {{ $.Release.Name }}
-  {{- if ne (toString $pool.replicas) "auto" }}
+  {{- if not (has $pool.replicas (list "auto" nil)) }}
   replicas: {{ $pool.replicas }}
   {{- else if $running }}
   # Kubernetes would shrink the pool to one pod if this field were taken away.
@@ -44,12 +47,6 @@ spec:
   {{- if ne $name "spot" }}
   volumeClaimTemplates:
     - metadata: {name: data}
-      spec:
-        accessModes: [ReadWriteOnce]
-        {{- with $pool.storageClassName }}
-        storageClassName: {{ quote . }}
-        {{- end }}
-        resources:
-          requests: {storage: {{ $pool.storage }}}
+      spec: {{- include "eshuf.claim" $pool | nindent 8 }}
   {{- end }}
 {{- end }}
