@@ -159,11 +159,12 @@ TEST(FullDisks, ABurstOfJobsAfterTwoMachinesAreLost) {
             0);
 }
 
+// One of the large disks can hold the dataset and all epochs, as it must after two losses.
 TEST(FullDisks, MostDisksAreTinyAndThreeAreLarge) {
   EXPECT_GT(ExpectAllToCommit(20, "load_retry",
                               [](uint64_t seed) {
                                 std::vector<uint64_t> disks(8, kDataBytes / 5);
-                                std::fill_n(disks.begin(), 3, 7 * kDataBytes);
+                                std::fill_n(disks.begin(), 3, 8 * kDataBytes);
                                 return JobsOnDisks(seed, 5, disks);
                               }),
             0);
@@ -182,14 +183,14 @@ TEST(FullDisks, AMachineThatJoinsRescuesAFullCluster) {
 }
 
 TEST(FullDisks, JobsThatLoseTheirRoomGiveWayAndResume) {
-  EXPECT_GT(ExpectAllToCommit(20, "path_job_gave_way",
-                              [](uint64_t seed) {
-                                Scenario scenario =
-                                    JobsOnDisks(seed, 8, std::vector<uint64_t>(5, 5 * kDataBytes));
-                                scenario.faults = {
-                                    FaultNamed("disks_cramped", Moment::kSubmitted, seed, 90s)};
-                                return scenario;
-                              }),
+  EXPECT_GT(ExpectAllToCommit(
+                20, "path_job_gave_way",
+                [](uint64_t seed) {
+                  Scenario scenario =
+                      JobsOnDisks(seed, 8, std::vector<uint64_t>(5, 11 * kDataBytes / 2));
+                  scenario.faults = {FaultNamed("disks_cramped", Moment::kSubmitted, seed, 90s)};
+                  return scenario;
+                }),
             0);
 }
 

@@ -13,6 +13,7 @@
 #include "cluster/coordinator/probes/reach.h"
 #include "cluster/coordinator/restore/forced_starts.h"
 #include "cluster/coordinator/restore/revocations.h"
+#include "cluster/coordinator/room/keeper.h"
 #include "cluster/coordinator/source/withdrawn_roots.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/task_group.h"
@@ -93,7 +94,8 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Disk& disk, Listener& rpc_lis
   Metrics counters;
   Router router(host, gatekeeper, counters,
                 std::min(kOpenRequestsMax, OpenRequestsMax(host.network())));
-  CoordinatorContext coordinator{host,   disk,       fleet,  catalog,  documents,
+  RoomKeeper room(host, catalog, membership, options.copies);
+  CoordinatorContext coordinator{host,   disk,       fleet,  catalog,  documents,         room,
                                  server, gatekeeper, router, counters, std::move(options)};
   ClusterIdentity identity(coordinator);
   Board board(host, meta, membership);
@@ -127,6 +129,7 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Disk& disk, Listener& rpc_lis
   services.Spawn(ServeReadiness(coordinator));
   services.Spawn(KeepCallingDoubtedWorkers(fleet));
   services.Spawn(board.Run());
+  services.Spawn(room.Run());
   services.Spawn(presence.Run());
   services.Spawn(ServeJobs(coordinator, board, presence));
   services.Spawn(ServeMixtures(coordinator, presence));

@@ -23,6 +23,9 @@ inline constexpr size_t kWavesUnreportedMax = 1;
 // How often a puller notes its late pulls, and a driver looks for what is late.
 inline constexpr Duration kReviewInterval = kFastPoll;
 
+// A worker measures its free space this often, so a heartbeat's figure is no older.
+inline constexpr Duration kDiskSpacePeriod = kHeartbeatInterval / 2;
+
 // A source holds a pull of runs that are not made yet for this long.
 inline constexpr Duration kRunWait = 2 * kDeadAfter / 5;
 

@@ -37,7 +37,7 @@ void CoordinatorLink::NoteAccepted(size_t index, const pb::HeartbeatReply& reply
   refusing_.erase(index);
   heard_at_[index] = host.Now();
   score_.RaiseTo(reply.score(), host.Now());
-  if (reply.has_disk_share_kept()) disk_share_kept_ = reply.disk_share_kept();
+  if (reply.has_disk_bytes_kept()) disk_bytes_kept_ = reply.disk_bytes_kept();
   if (reply.make_way()) make_way_until_ = host.Now() + (2 * kHeartbeatInterval);
   if (const int64_t time = reply.unix_seconds(); time != 0) {
     clock_offsets_[index] = (time * 1s) - host.Now().time_since_epoch();

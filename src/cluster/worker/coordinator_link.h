@@ -56,7 +56,7 @@ class CoordinatorLink {
   [[nodiscard]] bool MustMakeWay() const { return rpc_->host().Now() < make_way_until_; }
 
   // See HeartbeatReply. Any thread may ask.
-  [[nodiscard]] double disk_share_kept() const { return disk_share_kept_; }
+  [[nodiscard]] uint64_t disk_bytes_kept() const { return disk_bytes_kept_; }
 
  private:
   template <typename Reply>
@@ -78,7 +78,7 @@ class CoordinatorLink {
   bool is_duplicate_ = false;
   Instant make_way_until_;
   Score score_;
-  std::atomic<double> disk_share_kept_ = 0;
+  std::atomic<uint64_t> disk_bytes_kept_ = 0;
   std::vector<Duration> clock_offsets_;  // Each coordinator's Unix time less our Now().
 };
 

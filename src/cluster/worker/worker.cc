@@ -41,12 +41,12 @@ constexpr Duration kDiskHangsAfter = 3 * kDiskTestMax;
 Task<> WatchDiskSpace(WorkerContext& worker, Duration& disk_silence) {
   TaskGroup measuring(worker.host);
   for (int64_t rounds = 0;; ++rounds) {
-    co_await worker.host.Sleep(kHeartbeatInterval / 2);
+    co_await worker.host.Sleep(kDiskSpacePeriod);
     if (measuring.running() == 0) {
       rounds = 0;
       measuring.Spawn(MeasureDiskSpace(worker));
     }
-    disk_silence = rounds * kHeartbeatInterval / 2;
+    disk_silence = rounds * kDiskSpacePeriod;
   }
 }
 
@@ -74,7 +74,6 @@ pb::Heartbeat Describe(const WorkerContext& worker, const WorkerOptions& options
   heartbeat.set_disk_stalls(worker.counters.disk_stalls || disk_silence >= kDiskStallsAfter);
   heartbeat.set_disk_failure(failure.empty() ? worker.blobs.ReadFailure() : failure);
   heartbeat.set_disk_unwritable(!failure.empty());
-  heartbeat.set_disk_share_kept(worker.coordinators.disk_share_kept());
   heartbeat.set_unix_seconds(worker.host.UnixSeconds());
   heartbeat.set_disk_device(space.device);
   heartbeat.set_disk_recycled_bytes(worker.counters.recycled_bytes);

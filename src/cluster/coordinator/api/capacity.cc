@@ -8,6 +8,7 @@
 
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/jobs/admission.h"
+#include "cluster/coordinator/room/keeper.h"
 #include "cluster/protocol/disk_speed.pb.h"
 #include "runtime/base/task_group.h"
 
@@ -56,8 +57,14 @@ Task<HttpResponse> Get(CoordinatorContext& coordinator, const ApiCall& /*call*/)
       slowest = *probe.bytes_per_second;
   }
   const Capacity capacity = MeasureCapacity(membership, coordinator.options.DocumentCopies());
+  // Clients fill a third of it with a cache. The survivors of a loss must hold that cache, and
+  // rebuild an epoch of its size.
+  const RoomKeeper& room = coordinator.room;
+  const uint64_t left = std::max<int64_t>(room.headroom().Left(room.owed()), 0);
+  const uint64_t cache_bytes = left / (4 + RoomToRebuild(4)) * 4;
+  const uint64_t free_bytes = std::min(capacity.disk_free_bytes, 3 * cache_bytes);
   co_return JsonResponse(
-      {{"disk_free_bytes", capacity.disk_free_bytes}, {"disk_bytes_per_core_second", slowest}});
+      {{"disk_free_bytes", free_bytes}, {"disk_bytes_per_core_second", slowest}});
 }
 
 }  // namespace

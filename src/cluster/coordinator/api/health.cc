@@ -15,6 +15,7 @@
 #include "cluster/coordinator/heal/report.h"
 #include "cluster/coordinator/probes/paths.h"
 #include "cluster/coordinator/probes/who_answers.h"
+#include "cluster/coordinator/room/keeper.h"
 #include "cluster/protocol/control.pb.h"
 #include "cluster/protocol/timing.h"
 
@@ -362,6 +363,7 @@ class Look {
           "blobs whose copies have yet to be spread over the racks, which takes room in each: {}",
           left.blobs_sharing_racks);
     }
+    if (const std::string lack = coordinator_->room.Lack(); !lack.empty()) Problem("{}", lack);
     if (const size_t troubled = report.troubled.size(); troubled != 0) {
       Problem("datasets or epochs that cannot be healed just now: {}", troubled);
     }

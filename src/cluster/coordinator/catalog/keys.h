@@ -99,7 +99,8 @@ inline constexpr std::string_view kMaintenance = "catalog/board/maintenance/";
 // TEAM: from format 7, empty. The team awaits `team confirm`. Its tokens, shares and roots stay in
 // their records, and do not count. See closed_teams.h.
 inline constexpr std::string_view kClosed = "catalog/board/closed/";
-// The bytes of disk reserved by all large jobs ever started.
+// Written whenever jobs start that must not start beside another coordinator's. Its value is an id
+// that means nothing.
 inline constexpr std::string_view kAdmission = "catalog/board/admission";
 
 // NAME: a TeamRecord.
@@ -176,6 +177,7 @@ inline constexpr std::string_view kRootsSet = "roots-set";
 //   coordinator that hears more deletes this to take over.
 // - healing/rebuild/KIND/ID, healing/source/ID: empty, on the lease of whoever rebuilds that epoch
 //   or reads that dataset's source.
+// - healing/room: a pb::RoomAccount. Without it, all epochs count as if their holders were unknown.
 // - healing/report: the JSON of GET /v1/healing, as version 2. In place of `drained` and
 //   `draining`, `drains` has for each worker's id the `revision` of its key and what it
 //   `waits_for`. In place of `current`, the report and each drain have the `situation` in which

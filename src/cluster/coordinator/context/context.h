@@ -17,6 +17,8 @@
 
 namespace eshuf {
 
+class RoomKeeper;
+
 struct CoordinatorContext {
   [[nodiscard]] const ClusterClock& clock() const { return fleet.membership.clock(); }
 
@@ -25,6 +27,7 @@ struct CoordinatorContext {
   Fleet fleet;
   Catalog& catalog;
   Documents& documents;
+  RoomKeeper& room;
   RpcServer& server;
   Gatekeeper& gatekeeper;
   Router& router;

@@ -97,7 +97,7 @@ std::optional<bool> Replicator::RoomFor(const pb::Blob& blob) const {
   });
   if (others.empty()) return std::nullopt;
   return std::ranges::any_of(others, [&](const Member* other) {
-    return membership.disks().HasRoom(other->id(), blob.size(), DiskUse::kStore);
+    return membership.disks().HasRoom(other->id(), blob.size(), DiskUse::kStore, &blob);
   });
 }
 

@@ -94,7 +94,7 @@ Task<> Safekeeper::Run() {
     co_await fleet_.host.Sleep(kHeartbeatInterval);
     if (holders_.empty()) continue;
     losses_recur_ = guards_against_losses_ && LossesPileUp(membership);
-    copier_.set_bytes_lost(bytes_unfinished_);
+    copier_.LeaveRoomFor(2 * bytes_unfinished_);
     for (auto& [id, holder] : holders_) StartStreams(*membership.Find(id), holder);
   }
 }

@@ -43,7 +43,8 @@ Urgency Agenda::UrgencyOf(Holding holding) const {
   const Finding& finding = findings_.at(holding);
   const bool is_epoch = holding.kind == Holding::kEpoch;
   Urgency urgency = finding.put_off.value_or(is_epoch ? Urgency::kLargeEpoch : Urgency::kDataset);
-  if (finding.holds_up_a_drain) urgency = std::min(urgency, Urgency::kDrain);
+  // A look that has put off a less urgent copy found no place for those that the drain waits for.
+  if (finding.holds_up_a_drain && !finding.put_off) urgency = Urgency::kDrain;
   if (!finding.holders_have_changed()) return urgency;
   Urgency worst = is_epoch ? Urgency::kSegment : Urgency::kDataset;
   if (finding.news_.is_pressing) worst = Urgency::kDrain;

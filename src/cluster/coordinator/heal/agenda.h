@@ -32,7 +32,6 @@ inline constexpr size_t kLanes = 4;
 struct Listed {
   int64_t version = 0;  // Changes whenever its record or its parts do.
   Lane lane = Lane::kSmall;
-  uint64_t bytes_without_spare = 0;
   uint32_t gave_way = 0;  // Each time, the segments that a job has made become leftovers.
   bool is_in_place = false;
 };
@@ -97,8 +96,8 @@ class Finding {
   std::optional<int64_t> revision;  // Of the record that it read.
   bool failing = false;
   std::vector<std::pair<WorkerId, uint64_t>> stored_bytes;
-  std::vector<std::pair<uint64_t, uint64_t>> spared_bytes;  // See BytesByDomains.
-  std::vector<OwnerId> sources;  // The datasets of an epoch that has lost segments.
+  std::shared_ptr<const Exposure> exposure;  // Null until a look has seen its documents.
+  std::vector<OwnerId> sources;              // The datasets of an epoch that has lost segments.
 
   UnlistedCopies unlisted;
   std::shared_ptr<CopySpeeds> speeds;  // Of the last look, if that has put off its copies.
@@ -106,7 +105,8 @@ class Finding {
   Retry look;                          // While something is amiss.
   Retry rebuild;
   bool rebuild_has_failed = false;
-  Retry reread;  // From its source.
+  bool input_is_gone = false;  // As the last rebuild proved. No room is kept for it then.
+  Retry reread;                // From its source.
   bool reread_has_failed = false;
   bool source_is_gone = false;  // As the last pass proved. A lack of room or rights proves nothing.
 

@@ -3,23 +3,12 @@
 #include <algorithm>
 #include <cstdlib>
 #include <numeric>
-#include <ranges>
-#include <set>
-#include <string>
-#include <string_view>
 #include <utility>
 
 #include "cluster/protocol/limits.h"
 
 namespace eshuf {
 namespace {
-
-// A machine or rack with so many times the disk of all smaller ones together is not made up for by
-// them.
-constexpr double kFarLarger = 4;
-
-// The same for the largest rack. The room for a larger one would stop all work on empty disks.
-constexpr double kFarLargerRack = 2.5;
 
 // A worker is near enough to its share within a quarter of it and a few blocks.
 uint64_t Tolerance(const Member& worker, const WorkerSpace& space, uint64_t share) {
@@ -30,56 +19,6 @@ uint64_t Tolerance(const Member& worker, const WorkerSpace& space, uint64_t shar
 std::vector<WorkerId> Without(std::vector<WorkerId> workers, WorkerId one) {
   std::erase(workers, one);
   return workers;
-}
-
-// A group is a machine or a rack. One of them is always taken to remain.
-RoomKept RoomForLossOf(const std::string& (Member::*group_of)() const, const Membership& membership,
-                       uint64_t bytes, const std::map<WorkerId, uint64_t>& stored,
-                       uint32_t losses) {
-  std::map<const Disks::Disk*, double> tenants;
-  for (const Member* worker : membership.Usable()) ++tenants[&membership.disks().Of(worker->id())];
-  std::map<std::string_view, double> by_group;
-  std::map<std::string_view, double> stored_on;
-  for (const Member* worker : membership.Usable()) {
-    const Disks::Disk& disk = membership.disks().Of(worker->id());
-    by_group[(worker->*group_of)()] += static_cast<double>(disk.total_bytes) / tenants[&disk];
-    if (const auto held = stored.find(worker->id()); held != stored.end()) {
-      stored_on[(worker->*group_of)()] += static_cast<double>(held->second);
-    }
-  }
-  // The loss of one that is far larger than all the others is never made up for.
-  const auto sum = [](auto&& sizes) { return std::accumulate(sizes.begin(), sizes.end(), 1.0); };
-  double giant = 0;
-  const auto largest =
-      std::ranges::max_element(by_group, {}, [](const auto& one) { return one.second; });
-  const double far_larger = group_of == &Member::rack ? kFarLargerRack : kFarLarger;
-  if (by_group.size() > 1 &&
-      largest->second > far_larger * (sum(by_group | std::views::values) - largest->second)) {
-    giant = largest->second;
-    stored_on.erase(largest->first);
-    by_group.erase(largest);
-  }
-  std::multiset<double> held;
-  for (const auto& [group, its_bytes] : stored_on) held.insert(its_bytes);
-  double on_fullest = 0;
-  std::multiset<double> left;
-  for (const auto& [group, capacity] : by_group) left.insert(capacity);
-  double lost = 0;
-  double last_lost = 0;
-  for (uint32_t counted = 0; counted < losses && left.size() > (giant > 0 ? 0 : 1); ++counted) {
-    last_lost = left.extract(--left.end()).value();
-    lost += last_lost;
-    if (!held.empty()) on_fullest += held.extract(--held.end()).value();
-  }
-  const double kept = giant + sum(left);
-  const double to_rebuild =
-      kRebuildSlack * std::max(on_fullest, static_cast<double>(bytes) * lost / (lost + kept));
-  // Disks that could not take it even if empty are better used for the datasets' copies. So
-  // are far smaller ones, which would stop all loads while the large ones are nearly empty.
-  if (losses > 1 && (to_rebuild > kept || last_lost > kFarLarger * kept)) {
-    return RoomForLossOf(group_of, membership, bytes, stored, losses - 1);
-  }
-  return {.share = std::min(to_rebuild / kept, 1.0), .bytes_max = to_rebuild};
 }
 
 }  // namespace
@@ -103,27 +42,6 @@ std::vector<uint64_t> FairShares(std::span<const WorkerSpace> workers) {
     left -= shares[index];
   }
   return shares;
-}
-
-uint64_t ExposureOfSpared(const Membership& membership, uint32_t copies, uint64_t bytes_on_disk,
-                          const BytesByDomains& spared) {
-  const uint32_t domains = CountFailureDomains(membership);
-  const double share = ShareLost(domains, copies, copies);
-  if (share == 0) return 0;
-  double lost = share * static_cast<double>(bytes_on_disk) / copies;
-  for (const auto& [set, bytes] : spared) lost = std::max(lost, static_cast<double>(bytes));
-  return static_cast<uint64_t>(lost / ShareLost(domains, copies, 1));
-}
-
-RoomKept RoomToKeepFree(const Membership& membership, uint64_t bytes,
-                        const std::map<WorkerId, uint64_t>& stored, uint32_t losses) {
-  if (bytes == 0) return {};
-  const RoomKept machines = RoomForLossOf(&Member::machine, membership, bytes, stored, losses);
-  const RoomKept racks = RoomForLossOf(&Member::rack, membership, bytes, stored, losses);
-  // All of every disk would stop all work, and still not make up for a rack.
-  if (racks.share >= 1) return machines;
-  return {.share = std::max(machines.share, racks.share),
-          .bytes_max = std::max(machines.bytes_max, racks.bytes_max)};
 }
 
 bool Balance::Weigh(const StoredBytesByWorker& stored) {
@@ -267,8 +185,7 @@ std::optional<WorkerId> Balance::WantRoom(uint64_t bytes) {
   const std::vector<const Member*> workers = membership_->Usable();
   if (workers.empty()) return std::nullopt;
   const auto room_on = [this](const Member* worker) {
-    const Disks::Disk& disk = membership_->disks().Of(worker->id());
-    return disk.free_bytes + disk.kept_bytes;
+    return membership_->disks().Of(worker->id()).free_bytes;
   };
   const Member* const emptiest = std::ranges::max(workers, {}, room_on);
   vacating_ = emptiest->id();

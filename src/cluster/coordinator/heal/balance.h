@@ -13,7 +13,6 @@
 #include <utility>
 #include <vector>
 
-#include "cluster/coordinator/membership/exposure.h"
 #include "cluster/coordinator/membership/membership.h"
 #include "cluster/coordinator/membership/placement_candidates.h"
 #include "cluster/protocol/ids.h"
@@ -34,17 +33,6 @@ std::vector<uint64_t> FairShares(std::span<const WorkerSpace> workers);
 // Which copies may move to even out the workers. Blocks are safest on the fixed sets of holders,
 // and a job is quickest if they are at their homes.
 enum class Moves : uint8_t { kNone, kWithinSets, kAllButHomes, kAll };
-
-// Epochs with all their `copies` need as much room for rebuilds as so many bytes that have only one
-// copy. They take `bytes_on_disk`, and the set of holders that has the most of them decides.
-uint64_t ExposureOfSpared(const Membership& membership, uint32_t copies, uint64_t bytes_on_disk,
-                          const BytesByDomains& spared);
-
-// What must stay free, so that the others can take what the `losses` largest or fullest machines
-// or racks have of `bytes` that have only one copy. `stored` says where those lie, as far as that
-// is known.
-RoomKept RoomToKeepFree(const Membership& membership, uint64_t bytes,
-                        const std::map<WorkerId, uint64_t>& stored, uint32_t losses);
 
 class Balance {
  public:

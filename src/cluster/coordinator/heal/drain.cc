@@ -5,6 +5,7 @@
 
 #include "cluster/coordinator/catalog/closed_teams.h"
 #include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/room/keeper.h"
 #include "cluster/protocol/control.pb.h"
 #include "runtime/base/task_group.h"
 
@@ -13,6 +14,8 @@ namespace {
 
 constexpr const char* kRebuildKeys = "healing/rebuild/";
 constexpr const char* kCopying = "its data to be copied to others";
+constexpr const char* kRoomForCopies =
+    "its data to be copied to others, which may lack the disk space beside that for rebuilds";
 constexpr const char* kRestore =
     "a restore, since workers hold data that the metadata does not know; see `eshuf orphans`";
 constexpr const char* kNewerData =
@@ -169,6 +172,10 @@ std::string DrainWatch::WhyNeeded(const std::string& id, bool is_notice,
   const uint32_t machines = is_notice ? membership.MachinesStaying() : membership.MachinesInAll();
   const uint32_t owed = std::min(machines, coordinator_->options.DocumentCopies());
   if (std::string wait = membership.WaitFor(owed); !wait.empty()) return wait;
+  // A worker that is silent, or about to go, gives no room by staying.
+  if (!is_notice && worker != nullptr && worker->live && !worker->FailedItsTest()) {
+    if (std::string lack = coordinator_->room.Lack(); !lack.empty()) return "room: " + lack;
+  }
   if (dependence.on_all_silent && (worker == nullptr || !worker->live)) {
     return "it to answer, since it may hold data that is missing";
   }
@@ -178,7 +185,9 @@ std::string DrainWatch::WhyNeeded(const std::string& id, bool is_notice,
     return membership.Find(holder) == worker &&
            (IdText(holder) == id || !membership.IsInMaintenance(holder));
   };
-  return std::ranges::any_of(dependence.workers, may_be_it) ? kCopying : "";
+  if (std::ranges::none_of(dependence.workers, may_be_it)) return "";
+  const RoomKeeper& room = coordinator_->room;
+  return room.headroom().Left(room.owed()) < 0 ? kRoomForCopies : kCopying;
 }
 
 }  // namespace eshuf

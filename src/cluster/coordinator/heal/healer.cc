@@ -14,6 +14,7 @@
 #include "cluster/coordinator/heal/slow_workers.h"
 #include "cluster/coordinator/membership/absence_timing.h"
 #include "cluster/coordinator/replicas/room_for_copies.h"
+#include "cluster/coordinator/room/keeper.h"
 #include "cluster/coordinator/source/reread.h"
 #include "cluster/protocol/limits.h"
 
@@ -145,8 +146,10 @@ bool MustRearrange(const Healer& healer, const Finding& finding, const HealingPl
   return plan.has_surplus_copies || plan.can_spread || MustRegroup(healer, finding, plan);
 }
 
-Task<> ReadFromSource(CoordinatorContext& coordinator, const Sight& sight, bool& any) {
-  any = co_await RereadLostBlocks(coordinator, sight.holding, sight.inventory, sight.survey);
+Task<> ReadFromSource(Healer& healer, const Sight& sight, bool& any) {
+  const Holding holding = sight.holding;
+  const DiskUse use = healer.ledger.IsNeeded(holding.owner) ? DiskUse::kExposed : DiskUse::kStore;
+  any = co_await RereadLostBlocks(healer.coordinator, holding, sight.inventory, sight.survey, use);
 }
 
 // A store may take hours, or never answer, so this takes no turn from the looks.
@@ -154,8 +157,8 @@ Task<> Reread(Healer& healer, std::shared_ptr<const Sight> sight) {
   Host& host = healer.coordinator.host;
   const Holding holding = sight->holding;
   bool any = false;
-  const Result<> read = co_await Try(
-      Race(host, ReadFromSource(healer.coordinator, *sight, any), UntilDropped(healer, holding)));
+  const Result<> read =
+      co_await Try(Race(host, ReadFromSource(healer, *sight, any), UntilDropped(healer, holding)));
   bool has_failed = !read.ok();
   if (has_failed) has_failed = !co_await IsRemoved(healer.coordinator, holding);
   healer.rereading.erase(holding);
@@ -222,17 +225,19 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
     if (!has_room) finding.full_racks.push_back(rack);
   }
   finding.stored_bytes.assign(plan.stored_bytes.begin(), plan.stored_bytes.end());
-  finding.spared_bytes.assign(plan.spared_bytes.begin(), plan.spared_bytes.end());
+  if (!sight.inventory.pointers.empty())
+    finding.exposure = std::make_shared<const Exposure>(std::move(plan.exposure));
   finding.sources = plan.left.blobs_lost > 0 ? sight.Sources() : std::vector<OwnerId>();
   if (plan.left.blobs_lost == 0) {
     finding.rebuild = finding.reread = {};
-    finding.reread_has_failed = finding.source_is_gone = false;
+    finding.reread_has_failed = finding.source_is_gone = finding.input_is_gone = false;
   }
   if (holding.kind != Holding::kUpload && !sight.inventory.pointers.empty()) {
     finding.revision = sight.inventory.pointers.front().revision;
   }
   const Urgency urgency = UsualUrgency(sight, plan, finding.listed.lane);
-  if (holding.kind == Holding::kEpoch) healer.copier.RaiseBytesLost(plan.left.bytes_lost);
+  // The copies that follow must know of the loss that this look has found.
+  if (plan.left.copies_missing > 0) healer.coordinator.room.ReviewIfWorkersFellSilent();
   // However often the workers change, no more than half of the time goes into seeing.
   const Instant earliest_end = host.Now() + (host.Now() - finding.begun);
   Rivals rivals{
@@ -504,6 +509,7 @@ Task<> Healer::Rebuild(Holding epoch) {
   rebuilding.erase(epoch.job());
   Finding* const finding = agenda.Find(epoch);
   if (finding == nullptr) co_return;
+  finding->input_is_gone = rebuilt.Is(ErrorKind::kNotFound) || rebuilt.Is(ErrorKind::kInvalid);
   if (!rebuilt.ok() && !std::exchange(finding->rebuild_has_failed, true)) {
     coordinator.host.Log("repair_failed", "{}: {}", IdText(epoch.owner), rebuilt.error().what());
   }

@@ -10,6 +10,7 @@
 #include "cluster/coordinator/heal/agenda.h"
 #include "cluster/coordinator/heal/balance.h"
 #include "cluster/coordinator/heal/rebuild/rebuilder.h"
+#include "cluster/coordinator/heal/room_ledger.h"
 #include "cluster/coordinator/heal/see.h"
 #include "cluster/coordinator/replicas/copier.h"
 #include "runtime/base/task.h"
@@ -46,6 +47,7 @@ struct Healer {
   CoordinatorContext& coordinator;
   Rebuilder& rebuilder;
   Agenda agenda;
+  RoomLedger ledger{coordinator, agenda};
   BlobSummary blob_summary;
   Copier copier{coordinator.fleet};
   StandingQueues standing{coordinator.host, std::bind_front(&Agenda::MustMakeWay, &agenda)};

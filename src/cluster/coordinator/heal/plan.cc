@@ -70,18 +70,14 @@ std::vector<WorkerId> Needless(const Sight& sight, const pb::Blob& blob, const C
   return workers;
 }
 
-void CountSpared(const Sight& sight, const BlobGroup& group, const Copies& copies,
-                 HealingPlan& plan) {
-  const bool by_rack = sight.racks.size() > 1;
-  if (sight.holding.kind != Holding::kEpoch || copies.good.size() < 2 ||
-      (by_rack ? sight.racks.size() : sight.machines) > kDomainsCountedMax) {
-    return;
-  }
-  uint64_t domains = 0;
-  for (const Location& place : sight.survey.LocationsOf(copies.good)) {
-    domains += by_rack ? place.rack : place.machine;
-  }
-  plan.spared_bytes[domains] += group.bytes;
+// A holder that is away counts, since those who use the exposure know whether it is back.
+void CountExposure(const Sight& sight, const BlobGroup& group, const Copies& copies,
+                   Exposure& exposure) {
+  if (sight.holding.kind != Holding::kEpoch && !sight.inventory.cached) return;
+  std::vector<WorkerId> holders = copies.good;
+  holders.insert(holders.end(), copies.away.begin(), copies.away.end());
+  if (holders.empty()) holders = copies.other;
+  exposure.Add(sight.survey.LocationsOf(holders), group.bytes, sight.machines, sight.racks.size());
 }
 
 BlobGroup Alone(const pb::Blob& blob) { return {.blob = blob, .bytes = blob.size()}; }
@@ -129,8 +125,8 @@ Task<HealingPlan> PlanHealing(Host& host, const Sight& sight) {
     const pb::Blob& blob = group.blob;
     if (IsDocumentName(blob.name())) return;
     for (const WorkerId holder : HoldersOf(blob)) plan.stored_bytes[holder] += group.bytes;
+    CountExposure(sight, group, copies, plan.exposure);
     if (!copies.readable()) return CountLost(group, copies, plan.left);
-    CountSpared(sight, group, copies, plan);
     plan.fewest_copies = std::min(plan.fewest_copies, copies.good.size());
     plan.has_surplus_copies |= copies.good.size() >= sight.counts.wanted &&
                                copies.good.size() + copies.other.size() > sight.counts.wanted;

@@ -13,7 +13,7 @@
 #include <vector>
 
 #include "cluster/coordinator/heal/see.h"
-#include "cluster/coordinator/membership/exposure.h"
+#include "cluster/coordinator/room/exposure.h"
 #include "cluster/protocol/ids.h"
 
 namespace eshuf {
@@ -62,7 +62,7 @@ struct HealingPlan {
   bool has_surplus_copies = false;
   bool has_leftovers = false;                 // Those, or strays that are worth deleting.
   std::map<WorkerId, uint64_t> stored_bytes;  // Of listed copies.
-  BytesByDomains spared_bytes;                // Of an epoch's segments that have spares.
+  Exposure exposure;                          // Of an epoch or a cache.
 };
 
 Task<HealingPlan> PlanHealing(Host& host, const Sight& sight);

@@ -107,6 +107,7 @@ class Rounds {
     tasks.Spawn(Repeat(kTick, [this] { return FollowNewerData(); }));
     tasks.Spawn(Repeat(kTick, [this] { return Review(); }));
     tasks.Spawn(Repeat(kTick, [this] { return EvenOut(); }));
+    tasks.Spawn(healer_.ledger.Run());
     for (size_t lane = 0; lane < kLanes; ++lane) {
       for (size_t looks = 0; looks < kLooksAtOnce[lane]; ++looks) {
         tasks.Spawn(AtPriority(*host_, Priority::kBackground, Serve(static_cast<Lane>(lane))));
@@ -185,10 +186,7 @@ class Rounds {
   bool NoteJob(const StoredJob& job) {
     if (!job->has_document() && (job->gave_way() == 0 || !IsActive(job.record))) return false;
     const Lane lane = job->bytes() < kLargeBytes ? Lane::kSmall : Lane::kLargeEpoch;
-    const bool is_single = job->has_document() && job->copies() < coordinator_->options.copies;
-    agenda_->Note(
-        {Holding::kEpoch, OwnerId(job->id())},
-        {job.revision, lane, is_single ? PeakDiskBytes(job.record, 0) : 0, job->gave_way()});
+    agenda_->Note({Holding::kEpoch, OwnerId(job->id())}, {job.revision, lane, job->gave_way()});
     return true;
   }
 
@@ -402,12 +400,7 @@ class Rounds {
   // end.
   void ReviewRebuilds() {
     const auto has_lost = [](const Finding& one) { return one.failing || one.left.blobs_lost > 0; };
-    uint64_t bytes_lost = 0;
     uint64_t largest_lost = 0;
-    uint64_t bytes_without_spare = 0;
-    std::map<WorkerId, uint64_t> stored_without_spare;
-    uint64_t stored_with_spare = 0;
-    BytesByDomains spared;
     bool copying_datasets = false;
     StoredBytesByWorker of_datasets;
     for (const auto& [holding, finding] : agenda_->all()) {
@@ -416,17 +409,7 @@ class Rounds {
         for (const auto& [worker, bytes] : finding.stored_bytes) of_datasets[worker] += bytes;
         continue;
       }
-      bytes_lost += finding.left.bytes_lost;
       largest_lost = std::max(largest_lost, finding.left.largest_lost);
-      bytes_without_spare += finding.listed.bytes_without_spare;
-      for (const auto& [worker, bytes] : finding.stored_bytes) {
-        if (finding.listed.bytes_without_spare > 0) {
-          stored_without_spare[worker] += bytes;
-        } else {
-          stored_with_spare += bytes;
-        }
-      }
-      for (const auto& [domains, bytes] : finding.spared_bytes) spared[domains] += bytes;
       const bool is_due = !finding.rebuild.at || finding.rebuild.IsDue(host_->Now());
       if (has_lost(finding) && is_due && !copying_datasets &&
           healer_.rebuilding.size() < kRebuildsAskedMax &&
@@ -435,13 +418,8 @@ class Rounds {
         rebuilds_.Spawn(healer_.Rebuild(holding));
       }
     }
-    healer_.copier.set_bytes_lost(bytes_lost);
     healer_.copier.set_stored_bytes(std::move(of_datasets));
     healer_.GatherRoom(largest_lost);
-    const uint32_t copies = coordinator_->options.copies;
-    bytes_without_spare += ExposureOfSpared(*membership_, copies, stored_with_spare, spared);
-    membership_->set_room_kept(
-        RoomToKeepFree(*membership_, bytes_without_spare, stored_without_spare, copies));
   }
 
   Task<> Review() {
@@ -526,7 +504,6 @@ Task<> ServeHealing(CoordinatorContext& coordinator, const Board& board, Rebuild
     Rounds rounds(coordinator, board, rebuilder);
     Result<bool> healed = co_await Try(
         WhileClaiming(coordinator.host, coordinator.catalog.meta, kHealerKey, rounds.Run()));
-    coordinator.fleet.membership.set_room_kept(std::nullopt);
     (void)co_await Try(
         RelieveHealer(coordinator.host, coordinator.catalog.meta, coordinator.fleet.membership));
     co_await coordinator.host.Sleep(kClaimPause * (healed.ok() && healed.value() ? 3 : 1));

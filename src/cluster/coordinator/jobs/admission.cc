@@ -10,7 +10,6 @@
 
 #include "cluster/coordinator/driver/replicator.h"
 #include "cluster/coordinator/driver/sizing.h"
-#include "cluster/coordinator/membership/exposure.h"
 #include "runtime/base/bytes.h"
 
 namespace eshuf {
@@ -30,12 +29,6 @@ constexpr ptrdiff_t kFewJobs = 4;
 
 // What even an empty job costs, so that every job moves its team's turn on.
 constexpr uint64_t kJobCostBytes = kMiB;
-
-// In a run, a record's number and size are kept beside it.
-constexpr uint64_t kRunBytesForEachRecord = 8;
-
-// In a block, its size is.
-constexpr uint64_t kBlockBytesForEachRecord = 4;
 
 // A document has a segment for a cell at most. A job that has not begun has no cells yet.
 constexpr uint64_t kDocumentBytesMin = 16 * kKiB;
@@ -80,8 +73,7 @@ uint64_t LargestDocument(const Membership& membership, uint32_t copies) {
   for (const Member* member : membership.Usable()) {
     if (member->disk_fails()) continue;
     uint64_t& most = most_on[member->machine()];
-    const Disks::Disk& disk = membership.disks().Of(member->id());
-    most = std::max(most, disk.free_bytes + disk.kept_bytes);
+    most = std::max(most, membership.disks().Of(member->id()).free_bytes);
   }
   std::multiset<uint64_t, std::greater<>> rooms;
   for (const auto& [machine, most] : most_on) rooms.insert(most);
@@ -95,6 +87,12 @@ bool HasHeardOfAll(const Membership& membership) {
   });
 }
 
+bool IsWhole(const Membership& membership) {
+  return std::ranges::all_of(membership.Counted(), [](const Member* worker) {
+    return worker->drains() ? !worker->live : worker->live && !worker->disk_fails();
+  });
+}
+
 // The window and the space that are left as jobs are admitted.
 class Room {
  public:
@@ -105,12 +103,22 @@ class Room {
   void Admit(const pb::JobRecord& job) {
     running_.push_back(&job);
     reserved_bytes_ += job.disk_bytes();
+    const RoomClaim claim = capacity_.rebuilds.claim_of(job);
+    claims_of_line_ += claim;
+    if (!IsRunning(job)) capacity_.rebuilds.passing += claim;
+  }
+
+  [[nodiscard]] bool IsContested() const {
+    const RebuildRoom& room = capacity_.rebuilds;
+    return room.headroom.Left(room.owed + room.passing + claims_of_line_.Times(room.rivals)) < 0;
   }
 
   void CountAsWriting(const pb::JobRecord& job) { returning_bytes_ += BytesAsStored(job); }
 
   Verdict::Kind Consider(const pb::JobRecord& job) {
     if (capacity_.workers == 0) return Verdict::kNoWorkers;
+    const RebuildRoom& room = capacity_.rebuilds;
+    if (!room.is_known) return Verdict::kRoomUnknown;
     // A job that needs someone to remove data holds up no others.
     if (job.disk_bytes() > capacity_.disk_free_bytes + returning_bytes_) return Verdict::kNoDisk;
     if (!CopiesFit(job, job.copies(), capacity_)) return Verdict::kNoDiskApart;
@@ -120,11 +128,15 @@ class Room {
       if (copies == 0) return Verdict::kResting;
       if (!CopiesFit(job, copies, capacity_)) return Verdict::kNoDiskForCommit;
     }
+    const RoomClaim claim = room.owed + room.claim_of(job);
+    if (room.headroom.Left(claim) < 0) return Verdict::kNoDiskForRebuilds;
     if (held_ || !FitsWindow(job)) return Verdict::kBusy;
     // One that fits when the running jobs have ended must not lose that space to later ones.
     held_ = job.disk_bytes() + reserved_bytes_ + capacity_.disk_promised_bytes >
             capacity_.disk_free_bytes;
-    return held_ ? Verdict::kNoDisk : Verdict::kStart;
+    if (held_) return Verdict::kNoDisk;
+    held_ = room.headroom.Left(claim + room.passing) < 0;
+    return held_ ? Verdict::kNoDiskForRebuilds : Verdict::kStart;
   }
 
  private:
@@ -173,6 +185,7 @@ class Room {
   std::set<std::string_view> teams_refused_;
   uint64_t least_refused_bytes_ = UINT64_MAX;
   uint64_t reserved_bytes_ = 0;
+  RoomClaim claims_of_line_;
   uint64_t returning_bytes_ = 0;  // Runs, which are deleted when their job ends.
   bool held_ = false;
 };
@@ -181,7 +194,8 @@ class Room {
 
 Capacity MeasureCapacity(const Membership& membership, uint32_t document_copies) {
   Capacity capacity{.document_bytes_max = LargestDocument(membership, document_copies),
-                    .is_all_known = HasHeardOfAll(membership)};
+                    .is_all_known = HasHeardOfAll(membership),
+                    .is_whole = IsWhole(membership)};
   std::set<const Disks::Disk*> counted;
   std::map<std::string_view, std::set<const Disks::Disk*>> disks_by_machine;
   const auto room_on = [](const Disks::Disk* disk) {
@@ -193,9 +207,6 @@ Capacity MeasureCapacity(const Membership& membership, uint32_t document_copies)
     const Disks::Disk* const disk = &membership.disks().Of(member->id());
     if (counted.insert(disk).second) capacity.disk_free_bytes += room_on(disk);
     disks_by_machine[member->machine()].insert(disk);
-  }
-  for (const Disks::Disk* disk : counted) {
-    capacity.disk_free_bytes -= std::min(capacity.disk_free_bytes, disk->lacking_bytes);
   }
   for (const auto& [id, member] : membership.members()) {
     if (!member.replaced) counted.insert(&membership.disks().Of(id));
@@ -220,14 +231,7 @@ bool IsLarge(const Capacity& capacity, uint64_t bytes) {
 }
 
 uint64_t PeakDiskBytes(const pb::JobRecord& job, uint32_t copies) {
-  return (copies + 1) * (BytesAsStored(job) + (job.records() * kRunBytesForEachRecord));
-}
-
-uint64_t DiskBytesToStart(const pb::JobRecord& job, const Membership& membership, uint32_t losses) {
-  const double room = RoomToRebuild(CountFailureDomains(membership), losses, job.copies());
-  const double beyond_runs = std::max(0.0, room - 1) * static_cast<double>(PeakDiskBytes(job, 0));
-  return PeakDiskBytes(job, membership.CopiesPossible(job.copies())) +
-         static_cast<uint64_t>(beyond_runs);
+  return (copies + 1) * EpochDiskBytes(job);
 }
 
 uint64_t InputDiskBytes(std::span<const StoredDataset> inputs, uint32_t copies) {
@@ -235,9 +239,8 @@ uint64_t InputDiskBytes(std::span<const StoredDataset> inputs, uint32_t copies) 
   std::set<uint64_t> counted;
   for (const StoredDataset& input : inputs) {
     const pb::DatasetContents& contents = input->contents();
-    if (contents.in_place() || !counted.insert(input->id()).second) continue;
-    bytes += (contents.cached() ? 1 : copies) *
-             (BytesAsStored(contents) + (contents.records() * kBlockBytesForEachRecord));
+    if (!counted.insert(input->id()).second) continue;
+    bytes += (contents.cached() ? 1 : copies) * DatasetDiskBytes(contents);
   }
   return bytes;
 }
@@ -266,7 +269,9 @@ std::vector<Verdict> Judge(JobQueue queue, const Capacity& capacity) {
   size_t ahead = queue.size() - queued.size();
   for (const pb::JobRecord* job : queued) {
     verdicts.push_back({job, room.Consider(*job), ahead++});
-    if (verdicts.back().kind == Verdict::kStart) room.Admit(*job);
+    if (verdicts.back().kind != Verdict::kStart) continue;
+    room.Admit(*job);
+    verdicts.back().is_contested = room.IsContested();
   }
   return verdicts;
 }
@@ -288,6 +293,16 @@ std::string Explain(const Verdict& verdict, const Capacity& capacity) {
       return fmt::format("disk space: it needs {}, and {} is free, less what running jobs reserve",
                          FormatSize(verdict.job->disk_bytes()),
                          FormatSize(capacity.disk_free_bytes));
+    case Verdict::kRoomUnknown:
+      return "a coordinator to read the catalog";
+    case Verdict::kNoDiskForRebuilds: {
+      const RebuildRoom& room = capacity.rebuilds;
+      const int64_t left = room.headroom.Left(room.owed + room.claim_of(*verdict.job));
+      if (left >= 0) return "disk space: earlier jobs may need all that is not kept for rebuilds";
+      return fmt::format(
+          "disk space: to rebuild every epoch, the workers that a loss would leave need {} more",
+          FormatSize(-left));
+    }
     case Verdict::kNoDiskApart:
       return fmt::format("disk space: too few machines have room for copies of {}",
                          FormatSize(PeakDiskBytes(*verdict.job, 0)));

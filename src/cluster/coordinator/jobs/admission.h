@@ -9,6 +9,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <span>
 #include <string>
@@ -17,18 +18,32 @@
 #include "cluster/coordinator/catalog/catalog.pb.h"
 #include "cluster/coordinator/catalog/datasets.h"
 #include "cluster/coordinator/membership/membership.h"
+#include "cluster/coordinator/room/account.h"
+#include "cluster/coordinator/room/headroom.h"
 #include "runtime/base/priority.h"
 
 namespace eshuf {
 
+// The room for rebuilds, as the RoomKeeper has it. By default there is enough.
+struct RebuildRoom {
+  bool is_known = true;
+  Headroom headroom;
+  RoomClaim owed;
+  RoomClaim passing;  // With all running jobs.
+  std::function<RoomClaim(const pb::JobRecord&)> claim_of = [](const pb::JobRecord&) {
+    return RoomClaim();
+  };
+  uint64_t rivals = 0;  // Other coordinators, which start small jobs without asking.
+};
+
 // Of the usable workers. A disk that several share counts once.
 struct Capacity {
   uint64_t workers = 0;
-  uint64_t work_bytes = 0;        // Those workers' memory for tasks.
-  uint64_t disk_total_bytes = 0;  // Of the others too, which may come back.
-  uint64_t disk_free_bytes = 0;   // Without the disks' reserve.
-  uint64_t disk_promised_bytes =
-      0;  // Of that, to jobs of other lines, and to those that just ended.
+  uint64_t work_bytes = 0;           // Those workers' memory for tasks.
+  uint64_t disk_total_bytes = 0;     // Of the others too, which may come back.
+  uint64_t disk_free_bytes = 0;      // Without the disks' reserve.
+  uint64_t disk_promised_bytes = 0;  // Of that, to jobs of other lines.
+  RebuildRoom rebuilds;
 
   // The largest output whose copies fit on different machines, for one copy, for two, and so on.
   // There are no more copies than machines, so the last entry stands for any greater number.
@@ -41,24 +56,16 @@ struct Capacity {
   std::map<uint64_t, uint32_t> copies_to_resume;
 
   bool is_all_known = true;  // Every worker that is not drained has been heard of.
+  bool is_whole = true;      // Every worker takes data, or is drained and stopped.
 };
 
 Capacity MeasureCapacity(const Membership& membership, uint32_t document_copies);
-
-// What the records of a JobRecord or of DatasetContents take as they are stored and shuffled.
-uint64_t BytesAsStored(const auto& records) {
-  return records.coded_bytes() != 0 ? records.coded_bytes() : records.bytes();
-}
 
 // Whether a job of this size waits in the line of large jobs.
 bool IsLarge(const Capacity& capacity, uint64_t bytes);
 
 // The disk space that a job takes at its peak: its copies, and the runs that they are made from.
 uint64_t PeakDiskBytes(const pb::JobRecord& job, uint32_t copies);
-
-// The free space that a job needs to start. That is its peak, or if it is more, its copies and the
-// room to rebuild its epoch after `losses` machines or racks are lost.
-uint64_t DiskBytesToStart(const pb::JobRecord& job, const Membership& membership, uint32_t losses);
 
 // The disk space that a job's datasets take. It cannot be freed while the job needs them.
 uint64_t InputDiskBytes(std::span<const StoredDataset> inputs, uint32_t copies);
@@ -77,7 +84,9 @@ struct Verdict {
     kStart,
     kNoWorkers,
     kBusy,
+    kRoomUnknown,
     kNoDisk,
+    kNoDiskForRebuilds,
     kNoDiskApart,
     kNoDiskForDocument,
     kNoDiskForCommit,
@@ -87,6 +96,9 @@ struct Verdict {
   const pb::JobRecord* job;
   Kind kind;
   size_t ahead;  // Jobs that run, or wait with an earlier turn.
+
+  // The room would not do if each rival started as much as this line at the same moment.
+  bool is_contested = false;
 };
 
 // Returns a verdict for each queued job, in order of turn.

@@ -36,7 +36,7 @@ void Board::Show(const MetaListing& listing) {
   std::set<std::string> draining;
   std::set<std::string> closed;
   std::map<WorkerId, int64_t> maintenance;
-  MetaEntry admission{.value = IdText(0)};
+  int64_t admissions_revision = 0;
   for (const MetaEntry& entry : listing.entries) {
     if (entry.key.starts_with(keys::kActive)) {
       jobs[JobId(StoredId(entry.key))] = Decode<pb::JobRecord>(entry).record;
@@ -51,7 +51,7 @@ void Board::Show(const MetaListing& listing) {
     } else if (entry.key.starts_with(keys::kClosed)) {
       closed.insert(entry.key.substr(keys::kClosed.size()));
     } else if (entry.key == keys::kAdmission) {
-      admission = entry;
+      admissions_revision = entry.revision;
     }
   }
   if (std::exchange(draining_, draining) != draining) membership_->SetDraining(draining);
@@ -60,34 +60,15 @@ void Board::Show(const MetaListing& listing) {
   closed_teams_ = std::move(closed);
   jobs_ = std::move(jobs);
   coordinators_ = std::move(coordinators);
-  admissions_ = {.revision = admission.revision, .disk_bytes = StoredId(admission.value)};
+  admissions_revision_ = admissions_revision;
   revision_ = listing.revision;
-  const Instant now = host_->Now();
-  unreserved_at_.emplace_back(now, UnreservedBytes());
-  while (unreserved_at_.size() > 1 && now - unreserved_at_[1].first > kSpaceShownWithin) {
-    unreserved_at_.pop_front();
-  }
   for (const auto& [id, job] : noted_during_look_) Apply(id, job);
   membership_->set_large_jobs_run(HasLargeJobRunning());
 }
 
-MetaTransaction Board::Admissions::Adding(uint64_t more_disk_bytes) const {
+MetaTransaction Board::Admission() const {
   const std::string key = keys::Of(keys::kAdmission);
-  return {.conditions = {{key, revision}}, .puts = {{key, IdText(disk_bytes + more_disk_bytes)}}};
-}
-
-// Counted from the total, it includes jobs that came and went between two looks.
-uint64_t Board::UnreservedBytes() const {
-  uint64_t bytes = admissions_.disk_bytes;
-  for (const auto& [id, job] : jobs_) {
-    if (job.large() && job.state() == pb::JobRecord::RUNNING) bytes -= job.disk_bytes();
-  }
-  return bytes;
-}
-
-uint64_t Board::BytesLatelyUnreserved() const {
-  if (unreserved_at_.empty()) return 0;
-  return std::max<int64_t>(0, UnreservedBytes() - unreserved_at_.front().second);
+  return {.conditions = {{key, admissions_revision_}}, .puts = {{key, IdText(0)}}};
 }
 
 void Board::Apply(JobId id, const std::optional<pb::JobRecord>& job) {

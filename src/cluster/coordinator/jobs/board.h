@@ -3,12 +3,10 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <map>
 #include <optional>
 #include <set>
 #include <string>
-#include <utility>
 
 #include "cluster/coordinator/catalog/jobs.h"
 #include "cluster/coordinator/jobs/timing.h"
@@ -53,26 +51,16 @@ class Board {
   [[nodiscard]] int64_t revision() const { return revision_; }
   [[nodiscard]] uint64_t looks() const { return looks_ended_; }  // Grows with each one.
 
-  // The large jobs that had started at the last look.
-  struct Admissions {
-    int64_t revision = 0;
-    uint64_t disk_bytes = 0;  // Reserved for all of them ever, modulo 2^64.
-
-    // What the start of more must be committed with. It fails if another has started since, so no
-    // room in the window or on the disks is given out twice.
-    [[nodiscard]] MetaTransaction Adding(uint64_t more_disk_bytes) const;
-  };
-  [[nodiscard]] Admissions admissions() const { return admissions_; }
-
-  // The space reserved for large jobs that ended so lately that heartbeats may not show its use.
-  [[nodiscard]] uint64_t BytesLatelyUnreserved() const;
+  // What the start of large or contested jobs must be committed with. It fails if others have
+  // started since the last look, so no room in the window or on the disks is given out twice.
+  [[nodiscard]] MetaTransaction Admission() const;
+  [[nodiscard]] int64_t admissions_revision() const { return admissions_revision_; }
 
   // After every look and note.
   Signal& changed() { return changed_; }
 
  private:
   void Show(const MetaListing& listing);
-  [[nodiscard]] uint64_t UnreservedBytes() const;
   void Apply(JobId id, const std::optional<pb::JobRecord>& job);
 
   Host* host_;
@@ -82,8 +70,7 @@ class Board {
   std::set<std::string> closed_teams_;
   std::map<JobId, pb::JobRecord> jobs_;
   Coordinators coordinators_;
-  Admissions admissions_;
-  std::deque<std::pair<Instant, uint64_t>> unreserved_at_;  // At recent looks.
+  int64_t admissions_revision_ = 0;
   int64_t revision_ = 0;
   std::map<JobId, std::optional<pb::JobRecord>> noted_during_look_;
   Semaphore looking_{1};

@@ -153,8 +153,7 @@ Task<CopyGoal> CopiesBeforeCommit(CoordinatorContext& coordinator, pb::JobRecord
   }
   if (const uint32_t kept = CopiesKept(coordinator, job, standing.value()); kept > job.copies()) {
     job.set_copies(kept);
-    job.set_disk_bytes(
-        DiskBytesToStart(job, coordinator.fleet.membership, coordinator.options.copies));
+    job.set_disk_bytes(PeakDiskBytes(job, coordinator.fleet.membership.CopiesPossible(kept)));
   }
   CopyGoal goal = GoalFor(coordinator, job, standing.value());
   if (segments == 1 && job.bytes() <= kMiB) {

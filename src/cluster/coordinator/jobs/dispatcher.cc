@@ -6,6 +6,7 @@
 #include "cluster/coordinator/jobs/awaited_input.h"
 #include "cluster/coordinator/jobs/job_run.h"
 #include "cluster/coordinator/jobs/timing.h"
+#include "cluster/coordinator/room/keeper.h"
 #include "cluster/protocol/exchange.pb.h"
 #include "cluster/protocol/timing.h"
 #include "records/order/mixture.h"
@@ -63,6 +64,13 @@ const Capacity& Dispatcher::capacity() {
         MeasureCapacity(coordinator_->fleet.membership, coordinator_->options.DocumentCopies());
   }
   capacity_.copies_to_resume = resuming_.CopiesByJob();
+  const RoomKeeper& room = coordinator_->room;
+  capacity_.rebuilds = {.is_known = room.is_known(),
+                        .headroom = room.headroom(),
+                        .owed = room.owed(),
+                        .passing = room.Passing(),
+                        .claim_of = std::bind_front(&RoomKeeper::ClaimOf, &room),
+                        .rivals = std::max(board_->coordinators().size(), 1UL) - 1};
   return capacity_;
 }
 
@@ -75,10 +83,16 @@ std::vector<Verdict> Dispatcher::JudgeAmongAll(JobQueue queue) {
     for (const Record* job : jobs) bytes += job->state() == Record::RUNNING ? job->disk_bytes() : 0;
     return bytes;
   };
+  const std::vector<const Record*> all = AllJobs();
+  for (const Record* job : all) {
+    if (job->state() == Record::RUNNING) coordinator_->room.NoteRunning(*job);
+  }
   Capacity left = capacity();
-  left.disk_promised_bytes =
-      board_->BytesLatelyUnreserved() + promised_to(AllJobs()) - promised_to(queue);
-  return Judge(queue, left);
+  left.disk_promised_bytes = promised_to(all) - promised_to(queue);
+  std::vector<Verdict> verdicts = Judge(queue, left);
+  if (std::ranges::count(verdicts, Verdict::kNoDiskForRebuilds, &Verdict::kind) > 0)
+    coordinator_->room.Hurry();
+  return verdicts;
 }
 
 bool Dispatcher::IsMine(JobId job) const {
@@ -146,13 +160,19 @@ Task<std::optional<StoredJob>> Dispatcher::Submit(JobRequest request, const pb::
   job.set_large(IsLarge(capacity(), std::max(job.input_bytes(), BytesAsStored(job))));
   if (job.large()) co_await board_->Refresh();
   job.set_disk_bytes(
-      DiskBytesToStart(job, coordinator_->fleet.membership, coordinator_->options.copies));
+      PeakDiskBytes(job, coordinator_->fleet.membership.CopiesPossible(job.copies())));
   // A refusal is final, so it must not rest on heartbeats from before the request.
-  if (CanNeverFit(job, request.inputs)) co_await coordinator_->host.Sleep(kSpaceShownWithin);
+  if (!WhyNeverFits(job, request.inputs).empty()) {
+    co_await UntilDisksAreHeard(coordinator_->host, coordinator_->fleet.membership);
+    coordinator_->room.Review();
+    capacity_measured_at_.reset();
+  }
   CheckRoom(job, request.inputs, team);
   if (team.jobs_max() == 0) {
     co_await ClaimJobSlot(coordinator_->host, coordinator_->catalog.meta, job.team(), quota);
   }
+  const auto is_cache = [](const StoredDataset& input) { return input->contents().cached(); };
+  if (std::ranges::none_of(request.inputs, is_cache)) coordinator_->room.NoteUsesNoCache(job);
   Place(job);
   arrivals_.push_back(arrival);
   auto stored = co_await coordinator_->catalog.jobs.Create(job, request.inputs, std::move(quota));
@@ -165,19 +185,30 @@ uint64_t Dispatcher::DiskBytesOf(const std::vector<StoredDataset>& inputs) const
                                     coordinator_->options.DocumentCopies()));
 }
 
-bool Dispatcher::CanNeverFit(const Record& job, const std::vector<StoredDataset>& inputs) {
-  return capacity().workers != 0 && capacity().is_all_known &&
-         job.disk_bytes() + DiskBytesOf(inputs) > capacity().disk_total_bytes;
+// Empty if it may fit some day. The survivors of a loss hold at least one copy of its input.
+std::string Dispatcher::WhyNeverFits(const Record& job, const std::vector<StoredDataset>& inputs) {
+  const Capacity& now = capacity();
+  if (now.workers == 0 || !now.is_all_known) return "";
+  if (job.disk_bytes() + DiskBytesOf(inputs) > now.disk_total_bytes) {
+    return fmt::format(
+        "it needs {} of disk besides the {} that its input takes, and the workers have {} in all",
+        FormatSize(job.disk_bytes()), FormatSize(DiskBytesOf(inputs)),
+        FormatSize(now.disk_total_bytes));
+  }
+  const RoomClaim claim = RoomClaim::OfEpoch(EpochDiskBytes(job), job.copies(), 0);
+  const int64_t left =
+      now.rebuilds.headroom.LeftIfEmpty(claim) - static_cast<int64_t>(InputDiskBytes(inputs, 1));
+  if (left >= 0 || !now.is_whole) return "";
+  return fmt::format(
+      "to hold its input and rebuild its epoch, the workers that a loss would leave need {} more "
+      "disk",
+      FormatSize(-left));
 }
 
 void Dispatcher::CheckRoom(const Record& job, const std::vector<StoredDataset>& inputs,
                            const pb::TeamRecord& team) {
-  if (CanNeverFit(job, inputs)) {
-    throw Error(ErrorKind::kInvalid,
-                "the job can never fit: it needs {} of disk besides the {} that its input takes, "
-                "and the workers have {} in all",
-                FormatSize(job.disk_bytes()), FormatSize(DiskBytesOf(inputs)),
-                FormatSize(capacity().disk_total_bytes));
+  if (const std::string why = WhyNeverFits(job, inputs); !why.empty()) {
+    throw Error(ErrorKind::kInvalid, "the job can never fit: {}", why);
   }
   // The board lags, but refuses most of those that would find no slot, and without a read.
   const auto of_team = [&job](const Record* other) { return other->team() == job.team(); };
@@ -195,7 +226,8 @@ void Dispatcher::Place(Record& job) {
   if (job.large() || !presence_->IsFit(presence_->self())) return;
   queue.push_back(&job);
   for (const Verdict& verdict : JudgeAmongAll(queue)) {
-    if (verdict.job == &job && verdict.kind == Verdict::kStart) MarkRunning(job);
+    if (verdict.job == &job && verdict.kind == Verdict::kStart && !verdict.is_contested)
+      MarkRunning(job);
   }
 }
 
@@ -213,6 +245,7 @@ void Dispatcher::MarkRunning(Record& job) const {
 void Dispatcher::Adopt(const StoredJob& job, std::vector<StoredDataset> inputs) {
   board_->Note(job.record);
   if (job->state() != Record::RUNNING) return;
+  coordinator_->room.NoteRunning(job.record);
   DrivenJob& driven = driven_.try_emplace(JobId(job->id()), coordinator_->host).first->second;
   driven.task.Spawn(Drive(job, std::move(inputs), driven));
 }
@@ -226,6 +259,9 @@ Task<> Dispatcher::Run() {
       continue;
     }
     reasons_.clear();
+    for (const auto& [id, job] : board_->jobs()) {
+      if (job.state() == Record::RUNNING) coordinator_->room.NoteRunning(job);
+    }
     std::erase_if(driven_, [this](const auto& entry) {
       const DrivenJob& driven = entry.second;
       if (driven.task.running() == 0) return true;
@@ -255,10 +291,8 @@ void Dispatcher::Dispatch() {
     return TimesOutOfRoom(*job) == 0 || (!job->large() && HeirOf(*job) != presence_->self());
   });
   resuming_.Follow(mine);
-  for (const Verdict& verdict : JudgeAmongAll(SmallQueue(presence_->self()))) {
-    if (verdict.kind == Verdict::kStart) Start(*verdict.job);
-  }
   StartLarge();
+  StartSmall();
   ClearAfterThoseThatGaveWay();
   WatchAwaitedInputs();
 }
@@ -332,6 +366,26 @@ void Dispatcher::ClearAfterThoseThatGaveWay() {
   }
 }
 
+// Where room is scarce, coordinators take turns. Each first reads the catalog, since the last one's
+// jobs may have come and gone between two looks at the board.
+void Dispatcher::StartSmall() {
+  std::vector<Record> contested;
+  for (const Verdict& verdict : JudgeAmongAll(SmallQueue(presence_->self()))) {
+    if (verdict.kind != Verdict::kStart || IsUnderWay(JobId(verdict.job->id()))) continue;
+    if (verdict.is_contested) {
+      contested.push_back(*verdict.job);
+    } else {
+      Start(*verdict.job);
+    }
+  }
+  if (contested.empty() || !being_admitted_.empty() ||
+      !coordinator_->room.HasSeenAdmissions(board_->admissions_revision())) {
+    return;
+  }
+  being_admitted_ = std::move(contested);
+  admitting_.Spawn(Admit(board_->Admission()));
+}
+
 // All that fit start in one transaction. One by one, each would wait for several answers of etcd,
 // and so for several turns of a loop that the running jobs keep busy.
 void Dispatcher::StartLarge() {
@@ -343,7 +397,7 @@ void Dispatcher::StartLarge() {
   if (being_admitted_.empty()) return;
   const std::pair offer(JobId(being_admitted_.front().id()), HeirOf(being_admitted_.front()));
   if (offer.second == presence_->self()) {
-    admitting_.Spawn(Admit(board_->admissions()));
+    admitting_.Spawn(Admit(board_->Admission()));
     return;
   }
   being_admitted_.clear();
@@ -362,45 +416,44 @@ void Dispatcher::Start(const Record& job) {
   driven.task.Spawn(ClaimAndDrive(job, driven));
 }
 
-// Marks as running those that are still as they were seen, or the first of them. Large jobs that
-// were queued need the `admissions`.
+// Marks as running those that are still as they were seen, or the first of them. Large and
+// contested jobs that were queued need the board's `admission`.
 Task<std::vector<StoredJob>> Dispatcher::Claim(std::vector<Record> seen,
-                                               std::optional<Board::Admissions> admissions) {
+                                               MetaTransaction admission) {
   Jobs& jobs = coordinator_->catalog.jobs;
   std::vector<std::optional<StoredJob>> found(seen.size());
   const auto read = [&](size_t index) { return ReadJob(jobs, seen[index], found[index]); };
   co_await ForEach(coordinator_->host, seen.size(), seen.size(), read);
   std::vector<StoredJob> claimed;
-  uint64_t disk_bytes = 0;
   for (size_t record_bytes = 0; std::optional<StoredJob> & job : found) {
     if (!job || record_bytes > kClaimBytesAmple) continue;
     record_bytes += job->record.ByteSizeLong();
-    disk_bytes += job->record.disk_bytes();
     MarkRunning(claimed.emplace_back(std::move(*job)).record);
   }
-  MetaTransaction admission = admissions ? admissions->Adding(disk_bytes) : MetaTransaction();
   if (!claimed.empty() && !co_await jobs.UpdateAll(claimed, std::move(admission))) claimed.clear();
   co_return claimed;
 }
 
 // It never throws.
 Task<std::vector<StoredJob>> Dispatcher::TryToClaim(std::vector<Record> seen,
-                                                    std::optional<Board::Admissions> admissions) {
-  auto claimed = co_await Try(Claim(std::move(seen), admissions));
+                                                    MetaTransaction admission) {
+  auto claimed = co_await Try(Claim(std::move(seen), admission));
   if (!claimed.ok()) co_await coordinator_->host.Sleep(kBoardPeriod);
-  if (admissions || !claimed.ok() || claimed.value().empty()) board_->Nudge();
+  if (!admission.puts.empty() || !claimed.ok() || claimed.value().empty()) board_->Nudge();
   co_return claimed.ok() ? std::move(claimed.value()) : std::vector<StoredJob>();
 }
 
-Task<> Dispatcher::Admit(Board::Admissions admissions) {
-  for (const StoredJob& job : co_await TryToClaim(being_admitted_, admissions)) Adopt(job, {});
+Task<> Dispatcher::Admit(MetaTransaction admission) {
+  for (const StoredJob& job : co_await TryToClaim(being_admitted_, admission)) Adopt(job, {});
   being_admitted_.clear();
 }
 
 Task<> Dispatcher::ClaimAndDrive(Record seen, DrivenJob& driven) {
-  const std::vector<StoredJob> claimed = co_await TryToClaim(std::vector(1, seen), std::nullopt);
+  const std::vector<StoredJob> claimed =
+      co_await TryToClaim(std::vector(1, seen), MetaTransaction());
   if (claimed.empty()) co_return;
   board_->Note(claimed.front().record);
+  coordinator_->room.NoteRunning(claimed.front().record);
   co_await Drive(claimed.front(), std::vector<StoredDataset>(), driven);
 }
 

@@ -80,7 +80,7 @@ class Dispatcher {
   const Capacity& capacity();
   std::vector<Verdict> JudgeAmongAll(JobQueue queue);
   [[nodiscard]] uint64_t DiskBytesOf(const std::vector<StoredDataset>& inputs) const;
-  bool CanNeverFit(const pb::JobRecord& job, const std::vector<StoredDataset>& inputs);
+  std::string WhyNeverFits(const pb::JobRecord& job, const std::vector<StoredDataset>& inputs);
   void CheckRoom(const pb::JobRecord& job, const std::vector<StoredDataset>& inputs,
                  const pb::TeamRecord& team);
   void Place(pb::JobRecord& job);
@@ -95,6 +95,7 @@ class Dispatcher {
 
   void Dispatch();
   void StartLarge();
+  void StartSmall();
   void ClearAfterThoseThatGaveWay();
   [[nodiscard]] std::vector<const pb::JobRecord*> JobsAside()
       const;  // This coordinator's, by turn.
@@ -104,11 +105,10 @@ class Dispatcher {
   [[nodiscard]] bool IsUnderWay(JobId id) const;  // The job is being stored, claimed or driven.
   void Start(const pb::JobRecord& job);
   void MarkRunning(pb::JobRecord& job) const;
-  Task<std::vector<StoredJob>> Claim(std::vector<pb::JobRecord> seen,
-                                     std::optional<Board::Admissions> admissions);
+  Task<std::vector<StoredJob>> Claim(std::vector<pb::JobRecord> seen, MetaTransaction admission);
   Task<std::vector<StoredJob>> TryToClaim(std::vector<pb::JobRecord> seen,
-                                          std::optional<Board::Admissions> admissions);
-  Task<> Admit(Board::Admissions admissions);
+                                          MetaTransaction admission);
+  Task<> Admit(MetaTransaction admission);
   Task<> ClaimAndDrive(pb::JobRecord seen, DrivenJob& driven);
   Task<> Drive(StoredJob job, std::vector<StoredDataset> inputs, DrivenJob& driven);
   Task<pb::JobProgress> WatchHere(const pb::WatchJob& watch);

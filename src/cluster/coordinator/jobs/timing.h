@@ -24,9 +24,6 @@ inline constexpr Duration kBoardPeriod = kSlowPoll / 4;
 // and would keep their runs on the disks. So it stops them, and takes up again those that are left.
 inline constexpr Duration kBlindDrivingMax = 3 * kRestartMax / 4;
 
-// By then workers have deleted an ended job's runs, and a heartbeat has said what is free.
-inline constexpr Duration kSpaceShownWithin = 3 * kHeartbeatInterval;
-
 // Several lost renewals do not cost a lease, and probes find the dead before their leases end.
 static_assert(kCoordinatorLease >= 4 * kLeaseRenewalPeriod);
 static_assert(kFailuresOfTheDead * (kPingTimeout + kProbePeriod) < kCoordinatorLease);
@@ -34,7 +31,5 @@ static_assert(kFailuresOfTheDead * (kPingTimeout + kProbePeriod) < kCoordinatorL
 // A job is taken over before its workers drop its tasks, and before its old driver stops.
 static_assert(kCoordinatorLease + kBoardPeriod < kTaskIdleMax);
 static_assert(kCoordinatorLease + kBoardPeriod < kBlindDrivingMax);
-
-static_assert(kSpaceShownWithin >= 2 * kHeartbeatInterval);
 
 }  // namespace eshuf

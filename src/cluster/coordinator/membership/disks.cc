@@ -23,12 +23,9 @@ void Disks::Hear(const pb::Heartbeat& heartbeat) {
 
   const uint64_t total = heartbeat.disk_total_bytes();
   const uint64_t free = std::min(heartbeat.disk_free_bytes() + account.recycled_bytes, total);
-  const auto kept = static_cast<uint64_t>(heartbeat.disk_share_kept() * static_cast<double>(total));
   account.disk = {.total_bytes = total,
-                  .free_bytes = free - std::min(free, kept),
-                  .reserve_bytes = WorkerMemory{heartbeat.memory_bytes()}.DiskReserveBytes(total),
-                  .lacking_bytes = kept - std::min(free, kept),
-                  .kept_bytes = std::min(free, kept)};
+                  .free_bytes = free,
+                  .reserve_bytes = WorkerMemory{heartbeat.memory_bytes()}.DiskReserveBytes(total)};
   account.room_by_latest = static_cast<int64_t>(std::min<uint64_t>(free, INT64_MAX));
   account.room_in_this_interval = std::min(account.room_in_this_interval, account.room_by_latest);
 }
@@ -40,12 +37,35 @@ void Disks::Age() {
   }
 }
 
-bool Disks::HasRoom(WorkerId worker, uint64_t bytes, DiskUse use) const {
+bool Disks::HasRoom(WorkerId worker, uint64_t bytes, DiskUse use, const pb::Blob* segment) const {
   const Account& account = AccountOf(worker);
-  return account.Room() > bytes + (use == DiskUse::kStore ? account.disk.reserve_bytes : 0);
+  const uint64_t limit = limit_ ? limit_(worker, use, segment) : UINT64_MAX;
+  const bool may_fill = use == DiskUse::kWork || (use == DiskUse::kRescue && limit == UINT64_MAX);
+  return charged_bytes_ + bytes <= limit &&
+         account.Room() > bytes + (may_fill ? 0 : account.disk.reserve_bytes);
+}
+
+void Disks::LimitCopies(Limit limit) {
+  limit_ = std::move(limit);
+  charged_bytes_ = 0;
+}
+
+void Disks::KeepFromLoads(std::span<const WorkerId> workers, std::span<const uint64_t> bytes) {
+  keeps_from_loads_ = true;
+  for (auto& [name, account] : accounts_) account.kept_from_loads = 0;
+  for (size_t index = 0; index < workers.size(); ++index) {
+    if (tenants_.contains(workers[index]))
+      AccountOf(workers[index]).kept_from_loads += bytes[index];
+  }
+}
+
+std::optional<uint64_t> Disks::KeptFromLoads(WorkerId worker) const {
+  if (!keeps_from_loads_ || !tenants_.contains(worker)) return std::nullopt;
+  return AccountOf(worker).kept_from_loads;
 }
 
 void Disks::Charge(WorkerId worker, uint64_t bytes) {
+  charged_bytes_ += bytes;
   Account& account = AccountOf(worker);
   for (int64_t* room :
        {&account.room_by_latest, &account.room_in_this_interval, &account.room_in_last_interval}) {

@@ -8,29 +8,33 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_map.hpp>
 #include <cstdint>
+#include <functional>
+#include <optional>
+#include <span>
 #include <string>
 #include <utility>
 
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/membership.pb.h"
+#include "cluster/protocol/stored.pb.h"
 
 namespace eshuf {
 
+// All but the first two leave the disk's reserve. See room/keeper.h for the room for rebuilds.
 enum class DiskUse : uint8_t {
-  kWork,   // Runs, segments and documents, of jobs and rebuilds. They may fill the disk.
-  kStore,  // Further copies of what is stored. They leave DiskReserveBytes to work.
+  kWork,     // Runs, segments and documents, of jobs and rebuilds. They may fill the disk.
+  kRescue,   // The second copy of what cannot be made again. It yields only to what is lost now.
+  kExposed,  // What the room for rebuilds is kept for: a leaving segment, or a needed cache's
+             // block.
+  kStore,    // Any other copy.
 };
 
 class Disks {
  public:
   struct Disk {
     uint64_t total_bytes = 0;
-    // As last heard, with the files that workers keep only for reuse, and without the share that is
-    // kept for rebuilds.
-    uint64_t free_bytes = 0;
+    uint64_t free_bytes = 0;  // As last heard, with the files that workers keep only for reuse.
     uint64_t reserve_bytes = 0;
-    uint64_t lacking_bytes = 0;  // The part of that share that is in use.
-    uint64_t kept_bytes = 0;     // The part of that share that is free.
   };
 
   void Hear(const pb::Heartbeat& heartbeat);
@@ -40,9 +44,23 @@ class Disks {
   void Age();
 
   // All of these take only workers that have been heard of.
-  [[nodiscard]] bool HasRoom(WorkerId worker, uint64_t bytes, DiskUse use) const;
+  // If the bytes are a copy of a `segment`, its holders may make the room suffice.
+  [[nodiscard]] bool HasRoom(WorkerId worker, uint64_t bytes, DiskUse use,
+                             const pb::Blob* segment = nullptr) const;
   void Charge(WorkerId worker, uint64_t bytes);
   void NoteFull(WorkerId worker);
+
+  // Until the next call, a worker takes no more bytes than `limit` says, less all charges since.
+  using Limit = std::function<uint64_t(WorkerId, DiskUse, const pb::Blob* segment)>;
+  void LimitCopies(Limit limit);
+
+  // What loads must leave free beside the reserve, which the workers see to themselves. It has no
+  // value before the first call. These two also take workers that have not been heard of.
+  void KeepFromLoads(std::span<const WorkerId> workers, std::span<const uint64_t> bytes);
+  [[nodiscard]] std::optional<uint64_t> KeptFromLoads(WorkerId worker) const;
+
+  // What is free, less the charges.
+  [[nodiscard]] uint64_t RoomOn(WorkerId worker) const { return AccountOf(worker).Room(); }
 
   // The same object for workers that share a disk.
   [[nodiscard]] const Disk& Of(WorkerId worker) const { return AccountOf(worker).disk; }
@@ -56,6 +74,7 @@ class Disks {
   struct Account {
     Disk disk;
     uint64_t recycled_bytes = 0;
+    uint64_t kept_from_loads = 0;
     int64_t room_by_latest = 0;
     int64_t room_in_this_interval = INT64_MAX;
     int64_t room_in_last_interval = INT64_MAX;
@@ -72,6 +91,9 @@ class Disks {
 
   boost::unordered_map<std::pair<std::string, uint64_t>, Account> accounts_;  // By host and device.
   boost::unordered_flat_map<uint64_t, Tenant> tenants_;
+  Limit limit_;
+  uint64_t charged_bytes_ = 0;  // Since the limit was set.
+  bool keeps_from_loads_ = false;
 };
 
 }  // namespace eshuf

@@ -128,11 +128,7 @@ pb::HeartbeatReply Membership::ReplyTo(const Member& member) {
   reply.set_unix_seconds(clock_.IfKnown().value_or(0));
   reply.set_cluster(folders_.own().id);
   reply.set_make_way(host_->Now() < make_way_until_);
-  if (room_kept_) {
-    const auto disk_bytes = static_cast<double>(member.heartbeat.disk_total_bytes());
-    reply.set_disk_share_kept(
-        std::min(room_kept_->share, room_kept_->bytes_max / (disk_bytes + 1)));
-  }
+  if (const auto kept = disks_.KeptFromLoads(member.id())) reply.set_disk_bytes_kept(*kept);
   reply.set_score(member.score.At(host_->Now()));
   return reply;
 }

@@ -31,13 +31,6 @@ namespace eshuf {
 // after a worker was drained keeps off it, also on a coordinator that has been paused.
 inline constexpr Duration kDrainNewsAgeMax = 3 * kHeartbeatInterval;
 
-// What jobs and loads leave free for rebuilds: a share of each disk, but no more than so many
-// bytes.
-struct RoomKept {
-  double share = 0;
-  double bytes_max = 0;
-};
-
 // A Member stays at its address for as long as the membership lives.
 class Membership {
  public:
@@ -59,6 +52,7 @@ class Membership {
   // The workers that have not been replaced, by name. Of one that is known only from the registry,
   // the heartbeat has just the id, name and machine, and the pointer lasts until the caller waits.
   [[nodiscard]] std::map<std::string, const Member*> ByName() const;
+  [[nodiscard]] std::vector<const Member*> Counted() const;  // The same, in any order.
 
   // Whether the cluster may have a worker that takes data, and of whose disk nothing is known.
   [[nodiscard]] bool HasUnheard() const;
@@ -131,9 +125,6 @@ class Membership {
   Disks& disks() { return disks_; }
   [[nodiscard]] const Disks& disks() const { return disks_; }
 
-  // What the workers are told; see HeartbeatReply. No value unless this coordinator is the healer.
-  void set_room_kept(std::optional<RoomKept> room) { room_kept_ = room; }
-
   // These workers keep serving what they hold, and get nothing new. Each is given by its id in hex,
   // or by its name if a release before 0.3.0 drained it.
   void SetDraining(const std::set<std::string>& workers);
@@ -194,7 +185,6 @@ class Membership {
   void Changed();
   void VoteOnTheTime();
 
-  [[nodiscard]] std::vector<const Member*> Counted() const;  // The registry's workers.
   [[nodiscard]] const Headcount& headcount() const;
 
   Host* host_;
@@ -220,7 +210,6 @@ class Membership {
   Instant drains_read_ = Instant::min();
   Signal drains_read_again_;
   Disks disks_;
-  std::optional<RoomKept> room_kept_;
   std::set<WorkerId> late_;
   uint64_t late_changes_ = 0;
   mutable std::optional<Headcount> headcount_;

@@ -11,6 +11,7 @@
 #include "cluster/coordinator/replicas/overdue.h"
 #include "cluster/protocol/blobs.pb.h"
 #include "cluster/store/remote_blobs.h"
+#include "cluster/store/segment.h"
 #include "runtime/base/stride.h"
 #include "runtime/base/task_group.h"
 
@@ -24,9 +25,6 @@ constexpr Duration kWatchPause = kSlowPoll / 4;
 
 // When so many workers have failed to fetch a blob, the fault is likely with its holders.
 constexpr size_t kTriesMax = 4;
-
-// A rebuild writes a lost segment's records twice: as runs, and as the segment.
-constexpr uint64_t kRebuildWrites = 2;
 
 // On real links among many machines, 4 streams carried 60% of what 16 did. Spares are not worth
 // the longer queues.
@@ -57,6 +55,14 @@ Task<> Ask(RpcClient& rpc, pb::Peer worker, const pb::CopyBlob& request, Duratio
 
 std::pair<uint64_t, uint64_t> KeyOf(Cargo cargo) {
   return {cargo.blobs.front().owner(), cargo.Mark()};
+}
+
+DiskUse UseOf(Urgency urgency) {
+  if (urgency == Urgency::kLeavingBlock || urgency == Urgency::kMakingRoom) return DiskUse::kWork;
+  if (urgency == Urgency::kLastCopy || urgency == Urgency::kLastSegment) return DiskUse::kRescue;
+  if (urgency == Urgency::kLeavingSegment || urgency == Urgency::kLeavingCache)
+    return DiskUse::kExposed;
+  return DiskUse::kStore;
 }
 
 }  // namespace
@@ -203,22 +209,13 @@ pb::LinkClass Copier::LinkClassOf(Urgency urgency) const {
 }
 
 bool Copier::HasRoom(const Member& worker, Cargo cargo, Urgency urgency) const {
-  if (worker.disk_fails()) return false;
-  const Disks& disks = fleet_.membership.disks();
-  if (urgency == Urgency::kLeavingBlock || urgency == Urgency::kMakingRoom) {
-    return disks.HasRoom(worker.id(), cargo.bytes, DiskUse::kWork);
-  }
-  // A segment is not spread over machines, and can be half as large as a worker's memory.
-  const uint64_t for_rebuilds =
-      std::max(kRebuildWrites * bytes_lost_ / std::max(fleet_.membership.MachinesUsable(), 1U),
-               std::min(bytes_lost_, worker.heartbeat.memory_bytes() / 2));
-  if (urgency == Urgency::kLastCopy) {
-    const Disks::Disk& disk = disks.Of(worker.id());
-    const uint64_t kept =
-        bytes_lost_ == 0 ? 0 : disk.reserve_bytes + std::min(for_rebuilds, disk.kept_bytes);
-    return disks.HasRoom(worker.id(), cargo.bytes + kept, DiskUse::kWork);
-  }
-  return disks.HasRoom(worker.id(), cargo.bytes + for_rebuilds, DiskUse::kStore);
+  const Membership& membership = fleet_.membership;
+  const uint64_t bytes =
+      cargo.bytes + (unwritten_bytes_ / std::max(membership.MachinesUsable(), 1U));
+  const pb::Blob& blob = cargo.blobs.front();
+  const pb::Blob* const segment = blob.name().starts_with(kSegmentNamePrefix) ? &blob : nullptr;
+  return !worker.disk_fails() &&
+         membership.disks().HasRoom(worker.id(), bytes, UseOf(urgency), segment);
 }
 
 // A worker's load is what it receives, and then how full it is.

@@ -152,9 +152,8 @@ class Copier {
   // Of datasets, by worker. See CopyBatch::Scatter.
   void set_stored_bytes(std::map<WorkerId, uint64_t> bytes);
 
-  // Of segments that have no copy left. Copies leave room to rebuild them.
-  void set_bytes_lost(uint64_t bytes) { bytes_lost_ = bytes; }
-  void RaiseBytesLost(uint64_t at_least) { bytes_lost_ = std::max(bytes_lost_, at_least); }
+  // For a job's own copies. They leave the machines equal shares of what it has yet to write.
+  void LeaveRoomFor(uint64_t bytes) { unwritten_bytes_ = bytes; }
 
   [[nodiscard]] uint64_t bytes_copied() const { return bytes_copied_; }
 
@@ -224,7 +223,7 @@ class Copier {
   uint64_t stored_share_ = 0;
   std::unordered_map<WorkerId, Gate> sending_;  // By worker. So is the next.
   std::unordered_map<WorkerId, Gate> receiving_;
-  uint64_t bytes_lost_ = 0;
+  uint64_t unwritten_bytes_ = 0;
   uint64_t bytes_given_ = 0;
   uint64_t bytes_copied_ = 0;
   Duration time_taken_{};  // By the copies that have been made. So is the next.

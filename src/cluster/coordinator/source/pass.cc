@@ -66,10 +66,10 @@ SourcePass::SourcePass(CoordinatorContext& coordinator, const PackedDataset& doc
       roots_(coordinator.host, std::bind_front(PresentRoots, std::ref(coordinator))),
       blocks_(document.size()) {}
 
-Task<> SourcePass::Run(const BlocksWanted& needed, Scope scope) {
+Task<> SourcePass::Run(const BlocksWanted& needed, DiskUse use) {
   Membership& membership = fleet_.membership;
   for (const uint32_t block : needed.places) blocks_[block].needed = true;
-  disk_use_ = scope == Scope::kNeeded ? DiskUse::kStore : DiskUse::kWork;
+  disk_use_ = use;
   cut_off_ = needed.cut_off;
   std::optional<uint64_t> generation;
   size_t width = 0;
@@ -77,7 +77,7 @@ Task<> SourcePass::Run(const BlocksWanted& needed, Scope scope) {
   while (true) {
     if (const auto before = std::exchange(generation, membership.generation());
         before != generation) {
-      const bool more = scope == Scope::kAllOutOfReach && co_await MarkOutOfReach();
+      const bool more = use == DiskUse::kWork && co_await MarkOutOfReach();
       if (more || !before) co_await PlanMarked(needed);
       width = StretchesAtOnce(membership);
     }
@@ -179,7 +179,7 @@ Task<> SourcePass::ReadAndTell(SourceStretch stretch) {
 
 Task<> SourcePass::Read(const SourceStretch& stretch) {
   pb::RereadUnit request = RequestFor(*document_, formats_, stretch);
-  request.set_leaves_reserve(disk_use_ == DiskUse::kStore);
+  request.set_leaves_reserve(disk_use_ != DiskUse::kWork);
   Tries tries;
   Semaphore::Permit asks_all;
   while (tries.long_ones < kLongTriesMax) {

@@ -30,19 +30,16 @@ Task<> RereadOn(Fleet fleet, const Member& worker, const pb::RereadUnit& request
 // equal workers get equal shares. A stretch that is refused does not stop the others.
 class SourcePass {
  public:
-  enum class Scope : uint8_t {
-    kNeeded,  // Nobody waits for them, so they leave the disks their reserve.
-    // Also the blocks whose holders do not answer, or stop answering during the pass. A job would
-    // ask for those next, and a compressed file would then be read from its start once more.
-    kAllOutOfReach,
-  };
-
   SourcePass(CoordinatorContext& coordinator, const PackedDataset& document, PartFormats formats,
              std::string team);
 
   // Reads the blocks that no worker shows, by waves and the `needed` ones first. If one of those is
   // left, throws kInvalid if its source will not do, and kUnavailable if another try may help.
-  Task<> Run(const BlocksWanted& needed, Scope scope);
+  //
+  // A pass for kWork also reads the blocks whose holders do not answer, or stop answering during
+  // it. A job would ask for those next, and a compressed file would then be read from its start
+  // once more.
+  Task<> Run(const BlocksWanted& needed, DiskUse use);
 
   // What has been stored, also after a failure.
   HolderChanges& changes() { return changes_; }

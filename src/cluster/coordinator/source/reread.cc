@@ -23,14 +23,14 @@ uint64_t Mix(uint64_t value, uint64_t seed) {
 }
 
 Task<> ReadAndList(CoordinatorContext& coordinator, Holding holding, const PackedDataset& document,
-                   const BlocksWanted& blocks, SourcePass::Scope scope) {
+                   const BlocksWanted& blocks, DiskUse use) {
   const StoredDataset dataset = co_await coordinator.catalog.datasets.Get(holding.owner);
   PartFormats formats;
   if (holding.kind == Holding::kDataset && dataset->parts() > 1) {
     formats = co_await FormatsOfParts(coordinator.catalog.datasets, holding.owner);
   }
   SourcePass pass(coordinator, document, std::move(formats), dataset->team());
-  const Result<> read = co_await Try(pass.Run(blocks, scope));
+  const Result<> read = co_await Try(pass.Run(blocks, use));
   if (!pass.changes().empty()) {
     coordinator.host.Log("source_reread", "{}: {} blocks", IdText(holding.owner),
                          pass.changes().size());
@@ -43,11 +43,11 @@ Task<> ReadAndList(CoordinatorContext& coordinator, Holding holding, const Packe
 
 // False if it has only waited for another's pass, which may have left some of the blocks out.
 Task<bool> Reread(CoordinatorContext& coordinator, Holding holding, const PackedDataset& document,
-                  const BlocksWanted& blocks, SourcePass::Scope scope) {
+                  const BlocksWanted& blocks, DiskUse use) {
   MetaStore& meta = coordinator.catalog.meta;
   const std::string key = kClaimKeys + IdText(holding.owner);
   if (co_await WhileClaiming(coordinator.host, meta, key,
-                             ReadAndList(coordinator, holding, document, blocks, scope))) {
+                             ReadAndList(coordinator, holding, document, blocks, use))) {
     co_return true;
   }
   while (co_await meta.Get(key)) co_await coordinator.host.Sleep(kPauseBeforeRetry);
@@ -125,8 +125,7 @@ Task<bool> TryForShuffle(CoordinatorContext& coordinator, OwnerId dataset,
   blocks.places = std::move(missing);
   if (blocks.places.empty()) co_return true;
   const Holding holding{Holding::kDataset, dataset};
-  Result<bool> read = co_await Try(
-      Reread(coordinator, holding, *document, blocks, SourcePass::Scope::kAllOutOfReach));
+  Result<bool> read = co_await Try(Reread(coordinator, holding, *document, blocks, DiskUse::kWork));
   if (read.Is(ErrorKind::kInvalid) && !may_come_back) {
     throw Error(ErrorKind::kNotFound, "{}", read.error().what());
   }
@@ -149,7 +148,7 @@ Task<PartFormats> FormatsOfParts(Datasets& datasets, OwnerId dataset) {
 }
 
 Task<bool> RereadLostBlocks(CoordinatorContext& coordinator, Holding holding,
-                            const Inventory& inventory, const Survey& survey) {
+                            const Inventory& inventory, const Survey& survey, DiskUse use) {
   bool any = false;
   std::optional<Error> keys_lacking;  // Blocks are of use without them.
   for (const Pointer& pointer : inventory.pointers) {
@@ -165,7 +164,7 @@ Task<bool> RereadLostBlocks(CoordinatorContext& coordinator, Holding holding,
     if (!fetched.empty()) co_await PublishHolders(coordinator, holding, std::move(fetched));
     if (lost.empty()) continue;
     const BlocksWanted wanted{.places = std::move(lost)};
-    co_await Reread(coordinator, holding, *document, wanted, SourcePass::Scope::kNeeded);
+    co_await Reread(coordinator, holding, *document, wanted, use);
   }
   if (keys_lacking && !any) {
     const bool are_lost = keys_lacking->kind() == ErrorKind::kNotFound;

@@ -26,7 +26,7 @@ Task<PartFormats> FormatsOfParts(Datasets& datasets, OwnerId dataset);
 // file, if the source has changed, is gone or lies outside the roots, and kUnavailable if another
 // try may help.
 Task<bool> RereadLostBlocks(CoordinatorContext& coordinator, Holding holding,
-                            const Inventory& inventory, const Survey& survey);
+                            const Inventory& inventory, const Survey& survey, DiskUse use);
 
 // The same for those of `blocks` that no worker can give just now.
 // A dataset without a source gives kInvalid without a text. The error is kNotFound in place of

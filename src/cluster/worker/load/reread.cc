@@ -97,7 +97,7 @@ class UnitReread {
       is_next = remaker_->Approach(lost);
     });
     if (!is_next) return false;
-    if (request_->leaves_reserve()) RequireRoomToLoad(*worker_, stored.blob().size());
+    if (request_->leaves_reserve()) RequireRoom(*worker_, stored.blob().size(), 0);
     BlobWriter writer(worker_->blobs, OwnerId(stored.blob().owner()), stored.blob().name());
     Reading([&] { stored = remaker_->Remake(lost, std::bind_front(&Write, std::ref(writer))); });
     writer.Rename(stored.blob().name());

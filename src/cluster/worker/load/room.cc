@@ -28,10 +28,12 @@ uint64_t LargestSegmentBytes(BlobStore& blobs) {
 }  // namespace
 
 uint64_t RequireRoomToLoad(const WorkerContext& worker, uint64_t bytes) {
+  return RequireRoom(worker, bytes, worker.coordinators.disk_bytes_kept());
+}
+
+uint64_t RequireRoom(const WorkerContext& worker, uint64_t bytes, uint64_t kept_bytes) {
   const DiskSpace space = worker.disk.Space();
-  const auto share = static_cast<uint64_t>(worker.coordinators.disk_share_kept() *
-                                           static_cast<double>(space.total_bytes));
-  uint64_t reserve = share + worker.memory.DiskReserveBytes(space.total_bytes);
+  uint64_t reserve = kept_bytes + worker.memory.DiskReserveBytes(space.total_bytes);
   // A segment can be half as large as the memory, which the reserve of a small disk is not.
   const uint64_t segment_max = worker.memory.total_bytes / 2;
   if (reserve < segment_max && space.free_bytes < bytes + segment_max) {

@@ -10,8 +10,11 @@
 
 namespace eshuf {
 
-// Returns the room that is left beside the reserve. Throws kExhausted if that is less than `bytes`.
-// It blocks.
+// Returns the room that is left beside the reserve and `kept_bytes`. Throws kExhausted if that is
+// less than `bytes`. It blocks.
+uint64_t RequireRoom(const WorkerContext& worker, uint64_t bytes, uint64_t kept_bytes);
+
+// The same with what the coordinators keep for rebuilds.
 uint64_t RequireRoomToLoad(const WorkerContext& worker, uint64_t bytes);
 
 // Blocks that arrive together must not all count on the same free bytes.

@@ -1,6 +1,7 @@
 #include "cluster/coordinator/heal/rebuild/remake.h"
 
 #include <map>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -9,6 +10,7 @@
 #include "cluster/coordinator/holdings/holding.h"
 #include "cluster/coordinator/holdings/search.h"
 #include "cluster/coordinator/jobs/job_run.h"
+#include "cluster/coordinator/room/keeper.h"
 #include "cluster/coordinator/source/reread.h"
 #include "cluster/coordinator/source/stretches.h"
 #include "cluster/protocol/ids.h"
@@ -88,6 +90,16 @@ Task<uint32_t> CellsForCoding(Jobs& jobs, JobId id, uint64_t recoding) {
   throw Error(ErrorKind::kUnavailable, "the job's record has changed");
 }
 
+// How many of the first segments have room together with their runs. One is always tried.
+size_t NextRound(std::span<const pb::Segment> lost, uint64_t free_bytes) {
+  size_t count = 0;
+  for (uint64_t bytes = 0; count < lost.size(); ++count) {
+    bytes += lost[count].blob().size();
+    if (count > 0 && bytes > RoundOfRebuild(free_bytes)) break;
+  }
+  return count;
+}
+
 class SegmentRemaker {
  public:
   SegmentRemaker(CoordinatorContext& coordinator, ShuffleSpec spec, SegmentList lost)
@@ -108,10 +120,20 @@ class SegmentRemaker {
       NoteRemade(*by_cell.at(made.begin()), made, WorkerId(made.blob().holders(0)), unlisted_);
       made_.NotifyAll();
     };
-    co_await Rebuild(coordinator_->fleet, spec_, lost_, note);
+    for (std::span<const pb::Segment> left = lost_; !left.empty();) {
+      const size_t count = NextRound(left, coordinator_->room.free_bytes());
+      co_await Rebuild(coordinator_->fleet, spec_, left.first(count), note);
+      left = left.subspan(count);
+      if (!left.empty()) co_await UntilRunsAreGone();
+    }
     done_ = true;
     made_.NotifyAll();
     ended_.NotifyAll();
+  }
+
+  Task<> UntilRunsAreGone() {
+    co_await UntilDisksAreHeard(coordinator_->host, coordinator_->fleet.membership);
+    coordinator_->room.Review();
   }
 
   // A reader is quicker than the membership, which may still want the document on the lost workers.

@@ -1,0 +1,299 @@
+// Clusters are filled until a job waits. Each promised loss must then leave room for every epoch.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <ranges>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/client/load/upload.h"
+#include "cluster/client/read/job.h"
+#include "sim/beds.h"
+#include "sim/departures.h"
+#include "sim/source_files.h"
+
+namespace eshuf::sim {
+namespace {
+
+using nlohmann::json;
+using testing::HasSubstr;
+using Machines = std::set<size_t>;
+
+constexpr uint64_t kDiskBytes = 4'000'000;
+constexpr uint64_t kDataBytes = 200'000;
+constexpr const char* kLack = "too little disk space to rebuild every epoch";
+
+ClusterPlan PlanOf(std::vector<uint64_t> disk_bytes) {
+  return {.machines = static_cast<uint32_t>(disk_bytes.size()),
+          .coordinators = 3,
+          .worker_memory_bytes = 22'000'000,
+          .disk_bytes = std::move(disk_bytes)};
+}
+
+ClusterPlan EqualDisks(size_t machines) { return PlanOf(std::vector(machines, kDiskBytes)); }
+
+Task<std::string> Submit(ApiClient& api, std::string dataset, uint64_t seed, bool spare) {
+  const json request{{"datasets", {dataset}}, {"seed", seed}, {"spare", spare}};
+  co_return (co_await api.Post("/v1/jobs", request)).at("job");
+}
+
+Task<bool> Commits(ApiClient& api, std::string job) {
+  const HttpRequest wait{.method = "GET", .path = "/v1/jobs/" + job, .query = {{"wait", "10"}}};
+  const json status = co_await api.SendForJson(wait);
+  if (status.at("state") == "committed") co_return true;
+  EXPECT_THAT(status.value("waiting_for", ""), HasSubstr("disk space"));
+  co_return false;
+}
+
+Task<> Remove(ApiClient& api, std::string job) {
+  const HttpRequest removal{.method = "DELETE", .path = "/v1/jobs/" + job};
+  co_await api.Send(removal);
+}
+
+// Returns the epochs. So many in a hundred get spares.
+Task<std::vector<std::string>> Fill(Cluster& cluster, ApiClient& api, std::string dataset,
+                                    uint64_t spare_percent) {
+  std::vector<std::string> jobs;
+  do {
+    const bool spare = cluster.world.dice().Percent(spare_percent);
+    jobs.push_back(co_await Submit(api, dataset, jobs.size(), spare));
+  } while (co_await Commits(api, jobs.back()));
+  co_await Remove(api, jobs.back());
+  jobs.pop_back();
+  EXPECT_FALSE(jobs.empty());
+  co_return jobs;
+}
+
+Task<> Drain(ApiClient& api, size_t machine) {
+  const HttpRequest drain{.method = "PUT", .path = fmt::format("/v1/workers/m{}w0/drain", machine)};
+  co_await api.SendForJson(drain);
+}
+
+Task<> NameRacks(Cluster& cluster, std::string racks) {
+  for (size_t machine = 0; machine < racks.size(); ++machine) {
+    WorkerOn(cluster, machine).Halt(true);
+    cluster.machines[machine].rack = racks.substr(machine, 1);
+    WorkerOn(cluster, machine).Resume(true);
+  }
+  co_await cluster.client.Sleep(3s);
+}
+
+// By the disks themselves: what the others would have free after they have made all lost blobs
+// again.
+int64_t LeftAfter(Cluster& cluster, const Machines& lost) {
+  uint64_t left = 0;
+  for (size_t machine = 0; machine < cluster.plan.machines; ++machine) {
+    if (lost.contains(machine)) continue;
+    left += cluster.plan.disk_bytes[machine] - WorkerOn(cluster, machine).disk.UsedBytes();
+  }
+  for (const auto& [path, holders] : PlacesOf(cluster, "/")) {
+    if (std::ranges::includes(lost, holders))
+      left -= WorkerOn(cluster, *holders.begin()).disk.Durable(path)->bytes.size();
+  }
+  return static_cast<int64_t>(left);
+}
+
+// The two racks whose loss leaves the least. A machine without a rack is one of its own.
+std::pair<Machines, Machines> WorstTwo(Cluster& cluster) {
+  std::map<std::string, Machines> racks;
+  for (size_t machine = 0; machine < cluster.plan.machines; ++machine) {
+    const std::string& rack = cluster.machines[machine].rack;
+    racks[rack.empty() ? std::to_string(machine) : rack].insert(machine);
+  }
+  std::map<int64_t, std::pair<Machines, Machines>> by_left;
+  for (const auto& [one, first] : racks) {
+    for (const auto& [other, second] : racks) {
+      Machines both = first;
+      both.insert(second.begin(), second.end());
+      if (one < other) by_left[LeftAfter(cluster, both)] = {first, second};
+    }
+  }
+  EXPECT_GT(by_left.begin()->first, 0);
+  return by_left.begin()->second;
+}
+
+// The healer rebuilds only while most machines are up or drained.
+Task<> ExpectToSurviveTheWorst(Cluster& cluster, ApiClient& api, Duration between) {
+  const Places segments = PlacesOf(cluster, "/s-");
+  const auto [first, second] = WorstTwo(cluster);
+  for (const size_t machine : first) Destroy(cluster, machine);
+  co_await cluster.client.Sleep(between);
+  for (const size_t machine : second) Destroy(cluster, machine);
+  co_await cluster.client.Sleep(5s);
+  for (const size_t machine : first) co_await Drain(api, machine);
+  for (const size_t machine : second) co_await Drain(api, machine);
+  co_await cluster.client.Sleep(2min);
+  const Places now = PlacesOf(cluster, "/s-");
+  EXPECT_TRUE(std::ranges::includes(std::views::keys(now), std::views::keys(segments)));
+}
+
+Task<> FillAndLose(std::string racks, Cluster& cluster, ApiClient& api) {
+  Dice& dice = cluster.world.dice();
+  co_await NameRacks(cluster, racks);
+  co_await AddDataset(api, "data", kDataBytes, 40);
+  co_await AddDataset(api, "other", dice.Below(2) * 1'500'000 + 1000, 200);
+  co_await Fill(cluster, api, "data", 50 * dice.Below(3));
+  co_await cluster.client.Sleep(10s);
+  EXPECT_EQ(co_await Problems(cluster), "[]");
+  co_await ExpectToSurviveTheWorst(cluster, api, dice.Below(2) * 40s);
+}
+
+TEST(RebuildRoom, IsKeptOnUnequalDisksAndRacksAndForOneLossAfterAnother) {
+  const std::vector<std::string> layouts{"", "", "", "", "aabbcc", "aaabbc", "aabcd", "abccc"};
+  for (uint64_t seed = 0; seed < 2 * layouts.size(); ++seed) {
+    SCOPED_TRACE(seed);
+    const std::string& racks = layouts[seed % layouts.size()];
+    Dice dice(seed);
+    std::vector<uint64_t> disks(racks.empty() ? 3 + (seed % layouts.size()) : racks.size());
+    for (uint64_t& bytes : disks) bytes = kDiskBytes + (racks.empty() ? dice.Below(kDiskBytes) : 0);
+    EXPECT_EQ(Play(seed, PlanOf(disks), std::bind_front(FillAndLose, racks)).violation, "");
+  }
+}
+
+Task<> SubmitToEach(Cluster& cluster, uint64_t jobs) {
+  for (uint64_t seed = 1000; const std::string& url : cluster.Api().urls) {
+    ApiClient one(cluster.client, {.urls = {url}, .token = cluster.Api().token});
+    for (uint64_t count = 0; count < jobs; ++count) co_await Submit(one, "data", ++seed, false);
+  }
+}
+
+Task<size_t> CountEpochs(ApiClient& api) {
+  const json listing = co_await api.Get("/v1/jobs");
+  const auto is_epoch = [](const json& job) { return job.at("state") == "committed"; };
+  co_return std::ranges::count_if(listing.at("jobs"), is_epoch);
+}
+
+// The smallest machine, which sets the limit, comes back last.
+Task<> RestartAllBesideWaitingJobs(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", kDataBytes, 40);
+  const size_t epochs = (co_await Fill(cluster, api, "data", 0)).size();
+  co_await SubmitToEach(cluster, 5);
+  for (size_t machine = 0; machine < cluster.plan.machines; ++machine) {
+    WorkerOn(cluster, machine).Halt(false);
+    if (machine > 0) WorkerOn(cluster, machine).Resume(false);
+  }
+  RestartCoordinators(cluster);
+  co_await cluster.client.Sleep(30s);
+  WorkerOn(cluster, 0).Resume(false);
+  co_await cluster.client.Sleep(30s);
+  EXPECT_EQ(co_await CountEpochs(api), epochs);
+  co_await ExpectToSurviveTheWorst(cluster, api, 0s);
+}
+
+TEST(RebuildRoom, OutlastsARestart) {
+  EXPECT_EQ(Play(1, EqualDisks(4), RestartAllBesideWaitingJobs).violation, "");
+  const ClusterPlan unequal = PlanOf({kDiskBytes, 2 * kDiskBytes, 2 * kDiskBytes});
+  EXPECT_EQ(Play(1, unequal, RestartAllBesideWaitingJobs).violation, "");
+}
+
+Task<> FreeRoomForOneOfMany(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", kDataBytes, 40);
+  const std::vector<std::string> epochs = co_await Fill(cluster, api, "data", 0);
+  co_await SubmitToEach(cluster, 5);
+  for (size_t index = 0; index < 3; ++index) {
+    co_await Remove(api, epochs[index]);
+    co_await cluster.client.Sleep(30s);
+  }
+  EXPECT_NEAR(co_await CountEpochs(api), epochs.size(), 1);
+}
+
+TEST(RebuildRoom, IsNotGivenOutByEachCoordinator) {
+  PlaySeeds(EqualDisks(4), FreeRoomForOneOfMany);
+}
+
+Task<> AddCache(ApiClient& api, std::string name, const SourceFiles& source) {
+  const Inputs inputs = ListInputs(source.parts().front(), "lines");
+  AddOptions options{.dataset = std::move(name), .cache = true};
+  co_await AddFiles(api, std::move(options), inputs, /*in_place=*/false);
+}
+
+// Loads take all that they may.
+Task<> FillBesideACache(Cluster& cluster, ApiClient& api) {
+  const Records records = IncompressibleRecords(2'400'000);
+  const SourceFiles source(records, 1, 24);
+  co_await AddCache(api, "data", source);
+  co_await TimeJob(api, "data", "1", /*spare=*/false);
+  co_await cluster.client.Sleep(10s);
+  EXPECT_FALSE((co_await Try(AddDataset(api, "other", kDiskBytes, 400))).ok());
+  co_await ExpectToSurviveTheWorst(cluster, api, cluster.world.dice().Below(2) * 40s);
+}
+
+TEST(RebuildRoom, IsKeptForTheBlocksOfACacheWhichMayUseIt) {
+  PlaySeeds(EqualDisks(4), FillBesideACache);
+}
+
+// An empty folder may be a mount that comes back, so then only the second copies are sure.
+Task<> LoseACachesSource(size_t files_left, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "stored", 2'000'000, 200);
+  const Places blocks = PlacesOf(cluster, kBlocks);
+  const Records records = IncompressibleRecords(1'200'000);
+  const SourceFiles source(records, 1, 24);
+  co_await AddCache(api, "data", source);
+  co_await Fill(cluster, api, "data", 0);
+  for (const std::string& file : source.parts().front() | std::views::drop(files_left))
+    std::filesystem::remove(file);
+  const auto is_cached = [&](const auto& block) { return !blocks.contains(block.first); };
+  const Places all = PlacesOf(cluster, kBlocks);
+  const size_t holder = *std::ranges::find_if(all, is_cached)->second.begin();
+  for (const size_t machine : {holder, (holder + 1) % 6}) Destroy(cluster, machine);
+  co_await cluster.client.Sleep(2min);
+  Places now = PlacesOf(cluster, kBlocks);
+  for (const auto& [block, holders] : blocks) EXPECT_GE(now[block].size(), 2 + files_left) << block;
+}
+
+TEST(RebuildRoom, IsNotKeptForEpochsThatCannotBeRebuilt) {
+  for (const size_t files_left : {0, 1}) {
+    EXPECT_EQ(Play(1, EqualDisks(6), std::bind_front(LoseACachesSource, files_left)).violation, "");
+  }
+}
+
+Task<> DrainAFullCluster(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", kDataBytes, 40);
+  const std::vector<std::string> epochs = co_await Fill(cluster, api, "data", 0);
+  co_await Drain(api, 0);
+  co_await cluster.client.Sleep(1min);
+  EXPECT_THAT(co_await Problems(cluster), HasSubstr(kLack));
+  const json healing = co_await api.Get("/v1/healing");
+  EXPECT_TRUE(healing.at("drained").empty());
+  EXPECT_THAT(healing.at("draining").dump(), HasSubstr(kLack));
+
+  for (size_t index = 0; index < epochs.size() * 2 / 3; ++index)
+    co_await Remove(api, epochs[index]);
+  co_await cluster.client.Sleep(1min);
+  EXPECT_EQ(co_await Problems(cluster), "[]");
+  EXPECT_EQ((co_await api.Get("/v1/healing")).at("drained").size(), 1);
+}
+
+TEST(RebuildRoom, ALackOfItFailsHealthAndHoldsUpADrain) {
+  EXPECT_EQ(Play(1, EqualDisks(4), DrainAFullCluster).violation, "");
+}
+
+// Another program takes the room.
+Task<> ReadWithoutRoom(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", kDataBytes, 40);
+  const std::string job = co_await Submit(api, "data", 1, false);
+  EXPECT_TRUE(co_await Commits(api, job));
+  co_await cluster.client.Sleep(10s);
+  for (Server* worker : cluster.Workers()) worker->disk.sizes.insert(worker->disk.UsedBytes());
+  co_await cluster.client.Sleep(10s);
+  EXPECT_THAT(co_await Problems(cluster), HasSubstr(kLack));
+  Destroy(cluster, *PlacesOf(cluster, "/s-").begin()->second.begin());
+  co_await cluster.client.Sleep(5s);
+  const auto reader = co_await JobReader::Open(api, job, {});
+  const auto discard = [](std::string_view) -> Task<> { co_return; };
+  const Result<> read = co_await Try(reader->ReadShards(0, reader->layout().shards(), discard));
+  EXPECT_THAT(read.ok() ? "" : read.error().what(), HasSubstr("disks are too full"));
+}
+
+TEST(RebuildRoom, AReadThatWaitsForItSaysSo) {
+  EXPECT_EQ(Play(1, EqualDisks(4), ReadWithoutRoom).violation, "");
+}
+
+}  // namespace
+}  // namespace eshuf::sim

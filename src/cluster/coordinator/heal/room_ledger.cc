@@ -1,0 +1,156 @@
+#include "cluster/coordinator/heal/room_ledger.h"
+
+#include <algorithm>
+#include <boost/container_hash/hash.hpp>
+#include <utility>
+
+#include "cluster/coordinator/room/keeper.h"
+
+namespace eshuf {
+namespace {
+
+// An update reads all records and writes all sums, so the pause grows with both.
+constexpr FixedDuration kPauseForEachHolding = 200us;
+constexpr FixedDuration kPauseForEachSum = 2ms;
+
+// Of the record at this revision. Null until a look has seen that.
+std::shared_ptr<const Exposure> ExposureAt(const Finding* finding, int64_t revision) {
+  return finding != nullptr && finding->revision == revision ? finding->exposure : nullptr;
+}
+
+// Its lost blobs have failed to come back several times in a row, as when a store is away.
+bool IsStalled(const Finding& finding) {
+  return finding.left.blobs_lost > 0 &&
+         std::max(finding.rebuild.pause, finding.reread.pause) > 2 * kUpkeepPeriod;
+}
+
+}  // namespace
+
+Task<> RoomLedger::Run() {
+  for (const auto& [holding, finding] : agenda_->all()) unchecked_.insert(holding);
+  while (true) {
+    if (!(co_await Try(Update())).ok()) is_complete_ = false;
+    co_await coordinator_->host.Sleep(kHeartbeatInterval +
+                                      (kPauseForEachHolding * agenda_->all().size()) +
+                                      (kPauseForEachSum * sums_.needed.table().size()));
+  }
+}
+
+uint64_t RoomLedger::HashOfFindings() const {
+  size_t hash = 0;
+  for (const auto& [holding, finding] : agenda_->all()) {
+    if (holding.kind == Holding::kUpload) continue;
+    boost::hash_combine(hash, finding.seen_from.time_since_epoch().count());
+    boost::hash_combine(hash, finding.left.bytes_missing);
+    boost::hash_combine(hash, finding.IsDamaged(false) || finding.input_is_gone);
+    boost::hash_combine(hash, IsStalled(finding));
+  }
+  return hash;
+}
+
+bool RoomLedger::CanBeRebuilt(const pb::JobRecord& job) const {
+  const auto is_damaged = [this](const pb::JobRecord::Input& input) {
+    const Finding* const dataset = agenda_->Find({Holding::kDataset, OwnerId(input.id())});
+    return dataset != nullptr && dataset->IsDamaged(false);
+  };
+  const Finding* const epoch = agenda_->Find({Holding::kEpoch, OwnerId(job.id())});
+  return (epoch == nullptr || !epoch->input_is_gone) &&
+         std::ranges::none_of(job.datasets(), is_damaged);
+}
+
+uint64_t RoomLedger::StalledBytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [holding, finding] : agenda_->all()) {
+    const auto entry = entries_.find(holding.owner);
+    if (finding.left.bytes_lost == 0 || entry == entries_.end() || !entry->second.is_needed)
+      continue;
+    if (IsStalled(finding) || agenda_->AnyOf(finding.sources, IsStalled))
+      bytes += finding.left.bytes_lost;
+  }
+  return bytes;
+}
+
+void RoomLedger::Replace(Entries entries) {
+  const auto sum_for = [this](const Entry& entry) -> Exposure& {
+    return entry.is_needed ? sums_.needed : sums_.idle_caches;
+  };
+  const auto is_in = [](const Entries& others, const auto& one) {
+    const auto same = others.find(one.first);
+    return same != others.end() && same->second == one.second;
+  };
+  for (const auto& old : entries_) {
+    if (!is_in(entries, old)) sum_for(old.second).Remove(*old.second.exposure);
+  }
+  for (const auto& now : entries) {
+    if (!is_in(entries_, now)) sum_for(now.second).Add(*now.second.exposure);
+  }
+  entries_ = std::move(entries);
+}
+
+// The last healer's account stays in force until this one has looked at all that it may cover.
+Task<> RoomLedger::Update() {
+  std::erase_if(unchecked_, [this](Holding holding) {
+    const Finding* const finding = agenda_->Find(holding);
+    return finding == nullptr || finding->checked || finding->exposure != nullptr ||
+           holding.kind == Holding::kUpload;
+  });
+  if (!unchecked_.empty()) co_return;
+  const uint64_t hash = HashOfFindings();
+  if (std::exchange(findings_hash_, hash) == hash && is_complete_) co_return;
+
+  Catalog& catalog = coordinator_->catalog;
+  pb::RoomAccount account;
+  Entries entries;
+  RoomClaim owed;
+  std::set<uint64_t> inputs;
+  bool is_complete = true;
+  sums_.largest_epoch_bytes = 0;
+  // A holding whose record has changed keeps its last figures until its next look.
+  const auto enter = [&](Holding holding, int64_t revision, bool is_needed) {
+    const Finding* const finding = agenda_->Find(holding);
+    is_complete &= ExposureAt(finding, revision) != nullptr;
+    if (finding == nullptr || finding->exposure == nullptr) return false;
+    entries[holding.owner] = {.exposure = finding->exposure, .is_needed = is_needed};
+    return true;
+  };
+  for (const auto& [key, job] : *co_await catalog.all_jobs.Read()) {
+    account.set_jobs_revision(std::max(account.jobs_revision(), job.revision));
+    if (!job->has_document() || !CanBeRebuilt(job.record)) continue;
+    for (const pb::JobRecord::Input& input : job->datasets()) inputs.insert(input.id());
+    sums_.largest_epoch_bytes = std::max(sums_.largest_epoch_bytes, EpochDiskBytes(job.record));
+    if (!enter({Holding::kEpoch, OwnerId(job->id())}, job.revision, true))
+      owed += RoomClaim::OfEpoch(EpochDiskBytes(job.record), job->copies(), 0);
+  }
+  const Caches caches = co_await Caches::Read(catalog);
+  account.set_datasets_revision(caches.revision);
+  idle_caches_.clear();
+  for (const auto& [id, cache] : caches.by_id) {
+    const bool is_needed = inputs.contains(id);
+    if (!is_needed) idle_caches_.emplace(id);
+    if (enter({Holding::kDataset, OwnerId(id)}, cache.revision, is_needed)) continue;
+    if (is_needed) {
+      owed += RoomClaim::OfEpoch(cache.bytes, 1, 0);
+    } else {
+      account.set_unplaced_cache_bytes(account.unplaced_cache_bytes() + cache.bytes);
+    }
+  }
+  for (const auto& [holding, finding] : agenda_->all()) {
+    if (finding.is_dropped()) continue;
+    (holding.kind == Holding::kEpoch ? owed.spare_bytes : owed.first_bytes) +=
+        finding.left.bytes_missing;
+  }
+  account.set_owed_first_bytes(owed.first_bytes);
+  account.set_owed_spare_bytes(owed.spare_bytes);
+  Replace(std::move(entries));
+  StoreIn(account, sums_);
+  is_complete_ = is_complete;
+
+  std::string content = account.SerializeAsString();
+  coordinator_->room.Adopt(account, StalledBytes());
+  if (content == written_) co_return;
+  MetaTransaction transaction{.puts = {{kRoomAccountKey, Encode(std::move(account))}}};
+  co_await catalog.meta.Commit(std::move(transaction));
+  written_ = std::move(content);
+}
+
+}  // namespace eshuf
