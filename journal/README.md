@@ -95,6 +95,7 @@ To understand the design, read the first entry of each group, in this order.
 | [coming-and-going](coming-and-going.md) | Notice, maintenance and forgetting, for machines that nobody watches. *Partly superseded by [saying-stop](saying-stop.md).* |
 | [saying-stop](saying-stop.md) | The operator says that a cluster stops, nodes no longer guess it, and a probe says when the next machine may go. |
 | [disk-space](disk-space.md) | Free space is a hint, and a job that runs out gives way. |
+| [room-for-rebuilds](room-for-rebuilds.md) | One function lists the promised losses, and a job costs their survivors its size wherever it goes. |
 
 ## Metadata
 

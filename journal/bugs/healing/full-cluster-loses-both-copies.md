@@ -31,3 +31,5 @@ Until that drain, under half of the machines are up, and only readers get segmen
 **The average is not the worst.** The test still failed in about one run of ten. It kills the worst pair of four machines, and spares are not placed evenly over
 pairs: in three runs the worst pair alone held 102 to 118 MB, where the average pair held 78, and the slack is only a quarter. The healer now adds up what each set of
 holders has, among up to 32 machines or racks, and keeps room for the fullest. The two survivors then had 178 to 188 MB free.
+
+That was [still not enough](room-was-kept-for-the-average-loss.md), and these formulas are gone.
