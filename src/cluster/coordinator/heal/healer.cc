@@ -189,6 +189,19 @@ Urgency UsualUrgency(const Sight& sight, const HealingPlan& plan, Lane lane) {
   return sight.inventory.cached ? Urgency::kLeavingCache : Urgency::kDataset;
 }
 
+// Where the copies are, and where there is room for more. It takes the exposure out of the plan.
+void NotePlaces(const Sight& sight, HealingPlan& plan, Finding& finding) {
+  finding.copies_possible = sight.document_counts.possible;
+  finding.racks = std::min(sight.racks.size(), sight.document_counts.wanted);
+  finding.full_racks.clear();
+  for (const auto& [rack, has_room] : sight.racks) {
+    if (!has_room) finding.full_racks.push_back(rack);
+  }
+  finding.stored_bytes.assign(plan.stored_bytes.begin(), plan.stored_bytes.end());
+  if (!sight.inventory.pointers.empty())
+    finding.exposure = std::make_shared<const Exposure>(std::move(plan.exposure));
+}
+
 Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
   Host& host = healer.coordinator.host;
   finding.put_off.reset();
@@ -218,15 +231,7 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
   finding.has_too_many_sets = plan.has_too_many_sets;
   finding.only_strays_on.clear();
   finding.fingerprint = sight.survey.fingerprint();
-  finding.copies_possible = sight.document_counts.possible;
-  finding.racks = std::min(sight.racks.size(), sight.document_counts.wanted);
-  finding.full_racks.clear();
-  for (const auto& [rack, has_room] : sight.racks) {
-    if (!has_room) finding.full_racks.push_back(rack);
-  }
-  finding.stored_bytes.assign(plan.stored_bytes.begin(), plan.stored_bytes.end());
-  if (!sight.inventory.pointers.empty())
-    finding.exposure = std::make_shared<const Exposure>(std::move(plan.exposure));
+  NotePlaces(sight, plan, finding);
   finding.sources = plan.left.blobs_lost > 0 ? sight.Sources() : std::vector<OwnerId>();
   if (plan.left.blobs_lost == 0) {
     finding.rebuild = finding.reread = {};

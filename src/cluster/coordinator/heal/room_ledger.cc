@@ -13,11 +13,6 @@ namespace {
 constexpr FixedDuration kPauseForEachHolding = 200us;
 constexpr FixedDuration kPauseForEachSum = 2ms;
 
-// Of the record at this revision. Null until a look has seen that.
-std::shared_ptr<const Exposure> ExposureAt(const Finding* finding, int64_t revision) {
-  return finding != nullptr && finding->revision == revision ? finding->exposure : nullptr;
-}
-
 // Its lost blobs have failed to come back several times in a row, as when a store is away.
 bool IsStalled(const Finding& finding) {
   return finding.left.blobs_lost > 0 &&
@@ -87,6 +82,43 @@ void RoomLedger::Replace(Entries entries) {
   entries_ = std::move(entries);
 }
 
+// False if no look has seen the holding. One whose record has changed keeps its last figures until
+// its next look.
+bool RoomLedger::Enter(Holding holding, int64_t revision, bool is_needed, Draft& draft) const {
+  const Finding* const finding = agenda_->Find(holding);
+  const bool is_seen = finding != nullptr && finding->exposure != nullptr;
+  draft.is_complete &= is_seen && finding->revision == revision;
+  if (is_seen)
+    draft.entries[holding.owner] = {.exposure = finding->exposure, .is_needed = is_needed};
+  return is_seen;
+}
+
+void RoomLedger::EnterEpochs(const RecordTable<pb::JobRecord>::Records& jobs, Draft& draft) {
+  sums_.largest_epoch_bytes = 0;
+  for (const auto& [key, job] : jobs) {
+    draft.account.set_jobs_revision(std::max(draft.account.jobs_revision(), job.revision));
+    if (!job->has_document() || !CanBeRebuilt(job.record)) continue;
+    for (const pb::JobRecord::Input& input : job->datasets()) draft.inputs.insert(input.id());
+    const uint64_t bytes = EpochDiskBytes(job.record);
+    sums_.largest_epoch_bytes = std::max(sums_.largest_epoch_bytes, bytes);
+    if (!Enter({Holding::kEpoch, OwnerId(job->id())}, job.revision, /*is_needed=*/true, draft))
+      draft.owed += RoomClaim::OfEpoch(bytes, job->copies(), 0);
+  }
+}
+
+void RoomLedger::EnterCaches(const Caches& caches, Draft& draft) {
+  draft.account.set_datasets_revision(caches.revision);
+  idle_caches_.clear();
+  uint64_t unplaced_bytes = 0;
+  for (const auto& [id, cache] : caches.by_id) {
+    const bool is_needed = draft.inputs.contains(id);
+    if (!is_needed) idle_caches_.emplace(id);
+    if (!Enter({Holding::kDataset, OwnerId(id)}, cache.revision, is_needed, draft))
+      (is_needed ? draft.owed.first_bytes : unplaced_bytes) += cache.bytes;
+  }
+  draft.account.set_unplaced_cache_bytes(unplaced_bytes);
+}
+
 // The last healer's account stays in force until this one has looked at all that it may cover.
 Task<> RoomLedger::Update() {
   std::erase_if(unchecked_, [this](Holding holding) {
@@ -99,41 +131,10 @@ Task<> RoomLedger::Update() {
   if (std::exchange(findings_hash_, hash) == hash && is_complete_) co_return;
 
   Catalog& catalog = coordinator_->catalog;
-  pb::RoomAccount account;
-  Entries entries;
-  RoomClaim owed;
-  std::set<uint64_t> inputs;
-  bool is_complete = true;
-  sums_.largest_epoch_bytes = 0;
-  // A holding whose record has changed keeps its last figures until its next look.
-  const auto enter = [&](Holding holding, int64_t revision, bool is_needed) {
-    const Finding* const finding = agenda_->Find(holding);
-    is_complete &= ExposureAt(finding, revision) != nullptr;
-    if (finding == nullptr || finding->exposure == nullptr) return false;
-    entries[holding.owner] = {.exposure = finding->exposure, .is_needed = is_needed};
-    return true;
-  };
-  for (const auto& [key, job] : *co_await catalog.all_jobs.Read()) {
-    account.set_jobs_revision(std::max(account.jobs_revision(), job.revision));
-    if (!job->has_document() || !CanBeRebuilt(job.record)) continue;
-    for (const pb::JobRecord::Input& input : job->datasets()) inputs.insert(input.id());
-    sums_.largest_epoch_bytes = std::max(sums_.largest_epoch_bytes, EpochDiskBytes(job.record));
-    if (!enter({Holding::kEpoch, OwnerId(job->id())}, job.revision, true))
-      owed += RoomClaim::OfEpoch(EpochDiskBytes(job.record), job->copies(), 0);
-  }
-  const Caches caches = co_await Caches::Read(catalog);
-  account.set_datasets_revision(caches.revision);
-  idle_caches_.clear();
-  for (const auto& [id, cache] : caches.by_id) {
-    const bool is_needed = inputs.contains(id);
-    if (!is_needed) idle_caches_.emplace(id);
-    if (enter({Holding::kDataset, OwnerId(id)}, cache.revision, is_needed)) continue;
-    if (is_needed) {
-      owed += RoomClaim::OfEpoch(cache.bytes, 1, 0);
-    } else {
-      account.set_unplaced_cache_bytes(account.unplaced_cache_bytes() + cache.bytes);
-    }
-  }
+  Draft draft;
+  EnterEpochs(*co_await catalog.all_jobs.Read(), draft);
+  EnterCaches(co_await Caches::Read(catalog), draft);
+  auto& [entries, owed, inputs, is_complete, account] = draft;
   for (const auto& [holding, finding] : agenda_->all()) {
     if (finding.is_dropped()) continue;
     (holding.kind == Holding::kEpoch ? owed.spare_bytes : owed.first_bytes) +=

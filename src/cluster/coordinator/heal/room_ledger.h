@@ -36,7 +36,19 @@ class RoomLedger {
   };
   using Entries = std::map<OwnerId, Entry>;
 
+  // What an update has found so far.
+  struct Draft {
+    Entries entries;
+    RoomClaim owed;
+    std::set<uint64_t> inputs;  // Of the epochs that can be rebuilt.
+    bool is_complete = true;
+    pb::RoomAccount account;
+  };
+
   Task<> Update();
+  bool Enter(Holding holding, int64_t revision, bool is_needed, Draft& draft) const;
+  void EnterEpochs(const RecordTable<pb::JobRecord>::Records& jobs, Draft& draft);
+  void EnterCaches(const Caches& caches, Draft& draft);
   [[nodiscard]] uint64_t HashOfFindings() const;
   [[nodiscard]] bool CanBeRebuilt(const pb::JobRecord& job) const;
   [[nodiscard]] uint64_t StalledBytes() const;  // See CopyLimits.
