@@ -223,7 +223,7 @@ Task<Survey> Survey::Recall(Fleet fleet, BlobList blobs, WorkerTest has_shown,
   for (const WorkerId id : survey.shown_.listed()) {
     const Member* const member = membership.Find(id);
     if (member == nullptr || member->replaced) continue;
-    if (IsSound(*member) && member->reach == Reach::kAnswers && has_shown(*member)) {
+    if (IsSound(*member) && member->reach == Reach::kAnswers && has_shown && has_shown(*member)) {
       survey.workers_[id] = {.word = Worker::kTrusted, .location = LocationOf(*member)};
     } else {
       in_doubt.insert(id);
@@ -231,6 +231,7 @@ Task<Survey> Survey::Recall(Fleet fleet, BlobList blobs, WorkerTest has_shown,
   }
   co_await survey.AskAll(fleet, in_doubt, kPingTimeout + extra_timeout);
   co_await survey.Finish(fleet.host);
+  if (!has_shown) co_return survey;
   // One that is merely busy must not cause more copies to be made.
   for (const WorkerId id : in_doubt) {
     const Member& member = *membership.Find(id);

@@ -75,7 +75,7 @@ class Survey {
 
   // Cheap enough for every job and load. A live holder is not asked if it `has_shown` its copies
   // since it last changed its state. Draining workers count. The others have a second for each step
-  // of their answers, and `extra_timeout`.
+  // of their answers, and `extra_timeout`. Without `has_shown`, only an answer counts as a copy.
   static Task<Survey> Recall(Fleet fleet, BlobList blobs, WorkerTest has_shown,
                              Duration extra_timeout = {});
 

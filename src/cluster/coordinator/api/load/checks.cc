@@ -171,8 +171,9 @@ Task<> RequireAllCopies(Fleet fleet, BlobList blobs, WorkerTest has_shown, uint3
     std::erase_if(drained, [&](WorkerId worker) { return !shown.listed().contains(worker); });
     co_await TestDisks(fleet, std::move(drained));
   }
-  const Survey survey = co_await Survey::Recall(fleet, blobs, std::move(has_shown),
-                                                TimeoutFor(fleet.membership, copies));
+  // The healer replaces no copy whose holder answers it in time, so no less time is given here.
+  const Duration timeout = TimeoutFor(fleet.membership, copies) + (has_shown ? 0s : kCallTimeout);
+  const Survey survey = co_await Survey::Recall(fleet, blobs, std::move(has_shown), timeout);
   const auto is_short = [copies](const BlobGroup& /*group*/, const Copies& found) {
     return found.good.size() < copies;
   };

@@ -190,21 +190,26 @@ Task<std::shared_ptr<const PackedDataset>> FetchWhole(CoordinatorContext& coordi
   co_return whole;
 }
 
+// A load that has sent its part has just had those copies counted, by its seal. For a repeated
+// one, no holder is trusted to have what it once had.
+WorkerTest TrustFor(const pb::UploadRequest& load, WorkerTest after_seal) {
+  return load.bytes_sent() == 0 ? nullptr : std::move(after_seal);
+}
+
 // Whoever repeats a load may delete the files once it returns.
 Task<> RequireStillWhole(CoordinatorContext& coordinator, const StoredDataset& dataset,
-                         uint32_t part) {
-  pb::DatasetContents contents = dataset->contents();
-  if (!dataset->has_contents()) {
-    const auto arrived = co_await coordinator.catalog.datasets.Part(OwnerId(dataset->id()), part);
-    if (!arrived) throw Error(ErrorKind::kNotFound, "dataset {} was removed", dataset->name());
-    contents = arrived->contents();
-  }
-  if (contents.cached() || contents.in_place()) co_return;
+                         const pb::UploadRequest& load) {
+  const uint32_t part = load.part();
+  const auto arrived = co_await coordinator.catalog.datasets.Part(OwnerId(dataset->id()), part);
+  if (!arrived) throw Error(ErrorKind::kNotFound, "dataset {} was removed", dataset->name());
+  const pb::DatasetContents& contents =
+      dataset->has_contents() ? dataset->contents() : arrived->contents();
+  if (contents.cached() || arrived->contents().in_place()) co_return;
   co_await coordinator.fleet.membership.Settled();
   const pb::Blob& document = contents.document();
   BlobList blobs(co_await OrUnavailable(coordinator.documents.Dataset(document)));
   blobs.Append(BlobList(document));
-  const WorkerTest has_shown = HasShown(coordinator.fleet.membership, document);
+  const WorkerTest has_shown = TrustFor(load, HasShown(coordinator.fleet.membership, document));
   const uint32_t owed = CopiesOfBlocks(coordinator, /*cached=*/false);
   const auto only = dataset->parts() > 1 ? std::optional(part) : std::nullopt;
   const Result<> whole = co_await Try(RequireAllCopies(coordinator.fleet, std::move(blobs),
@@ -261,7 +266,7 @@ Task<HttpResponse> JoinParts(CoordinatorContext& coordinator, const ApiCall& cal
   }
   if (upload->state() == pb::DatasetRecord::READY || request.only_this_part()) {
     turn.reset();
-    co_await RequireStillWhole(coordinator, upload, request.upload().part());
+    co_await RequireStillWhole(coordinator, upload, request.upload());
     co_return ProtobufResponse(pb::JoinReply());
   }
   // Clients repeat what waits for long, and a void attempt would learn that only after all the
@@ -280,10 +285,10 @@ Task<HttpResponse> JoinParts(CoordinatorContext& coordinator, const ApiCall& cal
   // Parts that were recorded at the same time may disagree. The healer makes what a cache lacks.
   const bool cached = std::ranges::all_of(parts, [](auto& one) { return one.contents().cached(); });
   if (parts.size() == 1 && !cached) {
-    // Its seal has just counted the copies, unless its client died in between.
     BlobList blobs(co_await OrUnavailable(coordinator.documents.Dataset(contents.document())));
     blobs.Append(BlobList(contents.document()));
-    const auto has_shown = [](const Member& member) { return !member.was_shaken; };
+    const WorkerTest has_shown =
+        TrustFor(request.upload(), [](const Member& member) { return !member.was_shaken; });
     co_await RequireAllCopies(coordinator.fleet, std::move(blobs), has_shown, owed, upload->name());
   } else if (parts.size() > 1) {
     pb::JoinReply reply;
@@ -291,7 +296,8 @@ Task<HttpResponse> JoinParts(CoordinatorContext& coordinator, const ApiCall& cal
     *reply.mutable_keys_to_check() = whole->rest().keys();
     if (!reply.keys_to_check().empty() && !request.keys_checked())
       co_return ProtobufResponse(reply);
-    const auto has_shown = [](const Member& /*member*/) { return false; };
+    const WorkerTest has_shown =
+        TrustFor(request.upload(), [](const Member& /*member*/) { return false; });
     if (!cached) {
       co_await RequireAllCopies(coordinator.fleet, BlobList(whole), has_shown, owed,
                                 upload->name());

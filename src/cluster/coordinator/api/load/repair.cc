@@ -73,7 +73,13 @@ Task<bool> NeedsRepair(CoordinatorContext& coordinator, const StoredDataset& upl
                        const pb::PartRecord& part) {
   BlobList blobs(co_await OpenDocument(coordinator, upload, part));
   blobs.Append(BlobList(DocumentOf(upload, part)));
-  co_return (co_await RedundancyOf(coordinator.fleet, DocumentOf(upload, part), blobs)).good == 0;
+  // What a worker has shown earlier may have vanished without its notice.
+  const Survey survey = co_await Survey::Recall(coordinator.fleet, blobs, /*has_shown=*/nullptr);
+  bool any_lost = false;
+  co_await survey.ForEachGroup(coordinator.host, [&](const BlobGroup& group, const Copies& found) {
+    any_lost |= CountListed(group.blob, found.good) == 0;
+  });
+  co_return any_lost;
 }
 
 Task<HttpResponse> RepairPart(CoordinatorContext& coordinator, const ApiCall& call) {
