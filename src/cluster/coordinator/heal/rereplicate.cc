@@ -36,6 +36,14 @@ Task<> UntilADrainWaits(Fleet fleet, const Sight& sight, const Rivals& rivals, b
   waits = true;
 }
 
+// The parts of an upload are saved one by one, so little is lost by stopping, while a new loss
+// would have no plan for as long as thousands of them take.
+Task<> UntilHoldersChange(Host& host, const Rivals& rivals, bool& changed) {
+  co_await host.Sleep(kSlowPoll);
+  while (!rivals.holders_have_changed()) co_await host.Sleep(kReviewInterval);
+  changed = true;
+}
+
 void AddDocuments(const Membership& membership, const Sight& sight, const HealingPlan& plan,
                   HolderChanges& changes) {
   if (membership.MachinesWritable() < sight.document_counts.possible) return;
@@ -116,11 +124,17 @@ Task<Rereplication> RereplicateFor(const std::set<WorkerId>& drains, const Repai
   AddDocuments(coordinator.fleet.membership, sight, plan, changes);
   if (changes.empty()) co_return rereplication;
   bool gave_way = false;
+  Task<> until_outdated = sight.inventory.pointers.size() > 1
+                              ? UntilHoldersChange(coordinator.host, rivals, gave_way)
+                              : UntilADrainWaits(coordinator.fleet, sight, rivals, gave_way);
   co_await Race(
       coordinator.host,
       PublishHolders(coordinator, sight.holding, std::move(changes), sight.inventory.pointers),
-      UntilADrainWaits(coordinator.fleet, sight, rivals, gave_way));
-  if (gave_way) co_return Rereplication{.put_off = UrgencyOf(sight, 0, repair.urgency)};
+      std::move(until_outdated));
+  if (gave_way) {
+    unlisted.workers.insert(queue->receivers().begin(), queue->receivers().end());
+    co_return Rereplication{.put_off = UrgencyOf(sight, 0, repair.urgency)};
+  }
   coordinator.host.Log(event, "{}: {} new copies", IdText(sight.holding.owner), copies_made);
   unlisted = {};
   rereplication.changed = true;

@@ -8,9 +8,27 @@
 #include "cluster/coordinator/context/mirror_keeper.h"
 #include "cluster/coordinator/replicas/room_for_copies.h"
 #include "cluster/store/remote_blobs.h"
+#include "runtime/base/task_group.h"
 
 namespace eshuf {
 namespace {
+
+// An upload has a document for each of up to thousands of parts. Small ones cost round trips and
+// syncs, which overlap. Large ones cost bytes, and would only make each other miss their timeouts.
+Task<> ForEachDocument(Host& host, std::span<const Pointer> pointers,
+                       std::function<Task<>(size_t)> step) {
+  if (pointers.size() == 1) co_return co_await step(0);
+  constexpr uint64_t kDocumentsMax = 32;
+  constexpr uint64_t kBytesMax = 2 * kMiB;
+  uint64_t largest = kBytesMax / kDocumentsMax;
+  for (const Pointer& pointer : pointers) largest = std::max(largest, pointer.document.size());
+  co_await ForEach(host, pointers.size(), DivideUp(kBytesMax, largest), std::move(step));
+}
+
+Task<> FetchBlobs(CoordinatorContext& coordinator, Holding holding, const Pointer& pointer,
+                  BlobList& blobs) {
+  blobs = co_await OrUnavailable(BlobsIn(coordinator, holding, pointer.document));
+}
 
 Task<bool> SwapPart(MetaStore& meta, Stored<pb::PartRecord> part, pb::Blob document,
                     MetaTransaction with) {
@@ -88,6 +106,19 @@ Task<bool> Publish(CoordinatorContext& coordinator, Holding holding, const Inven
                                    /*vital=*/false);
 }
 
+// Publishes the changes to one of the records' own documents.
+Task<> PublishOne(CoordinatorContext& coordinator, Holding holding, const Inventory& records,
+                  const Pointer& pointer, const HolderChanges& changes, bool readers_wait,
+                  bool& all_swapped) {
+  uint32_t copies = records.document_copies;
+  if (readers_wait) {
+    copies = CopiesForReaders(coordinator.fleet.membership, holding, pointer.document, copies);
+  }
+  const bool swapped =
+      co_await Publish(coordinator, holding, records, pointer, pointer.document, changes, copies);
+  all_swapped &= swapped;
+}
+
 }  // namespace
 
 Task<Inventory> ReadRecords(CoordinatorContext& coordinator, Holding holding) {
@@ -157,9 +188,12 @@ Task<BlobList> BlobsIn(CoordinatorContext& coordinator, Holding holding, pb::Blo
 // All parts make one inventory, so that each worker is asked once however many there are.
 Task<Inventory> TakeInventory(CoordinatorContext& coordinator, Holding holding) {
   Inventory inventory = co_await ReadRecords(coordinator, holding);
-  for (const Pointer& pointer : inventory.pointers) {
-    inventory.blobs.Append(co_await OrUnavailable(BlobsIn(coordinator, holding, pointer.document)));
-  }
+  const std::vector<Pointer>& pointers = inventory.pointers;
+  std::vector<BlobList> each(pointers.size());
+  co_await ForEachDocument(coordinator.host, pointers, [&](size_t index) {
+    return FetchBlobs(coordinator, holding, pointers[index], each[index]);
+  });
+  for (const BlobList& blobs : each) inventory.blobs.Append(blobs);
   co_return inventory;
 }
 
@@ -171,14 +205,10 @@ Task<> PublishHolders(CoordinatorContext& coordinator, Holding holding, HolderCh
                             &Pointer::revision)) {
       changes.KeepAllHolders();
     }
-    for (const Pointer& pointer : records.pointers) {
-      uint32_t copies = records.document_copies;
-      if (surveyed.empty()) {
-        copies = CopiesForReaders(coordinator.fleet.membership, holding, pointer.document, copies);
-      }
-      done &= co_await Publish(coordinator, holding, records, pointer, pointer.document, changes,
-                               copies);
-    }
+    co_await ForEachDocument(coordinator.host, records.pointers, [&](size_t index) {
+      return PublishOne(coordinator, holding, records, records.pointers[index], changes,
+                        /*readers_wait=*/surveyed.empty(), done);
+    });
   }
 }
 
