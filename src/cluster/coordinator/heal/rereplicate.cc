@@ -44,6 +44,11 @@ Task<> UntilHoldersChange(Host& host, const Rivals& rivals, bool& changed) {
   changed = true;
 }
 
+Task<> UntilSavingGivesWay(Fleet fleet, const Sight& sight, const Rivals& rivals, bool& gave_way) {
+  return sight.inventory.pointers.size() > 1 ? UntilHoldersChange(fleet.host, rivals, gave_way)
+                                             : UntilADrainWaits(fleet, sight, rivals, gave_way);
+}
+
 void AddDocuments(const Membership& membership, const Sight& sight, const HealingPlan& plan,
                   HolderChanges& changes) {
   if (membership.MachinesWritable() < sight.document_counts.possible) return;
@@ -124,13 +129,10 @@ Task<Rereplication> RereplicateFor(const std::set<WorkerId>& drains, const Repai
   AddDocuments(coordinator.fleet.membership, sight, plan, changes);
   if (changes.empty()) co_return rereplication;
   bool gave_way = false;
-  Task<> until_outdated = sight.inventory.pointers.size() > 1
-                              ? UntilHoldersChange(coordinator.host, rivals, gave_way)
-                              : UntilADrainWaits(coordinator.fleet, sight, rivals, gave_way);
   co_await Race(
       coordinator.host,
       PublishHolders(coordinator, sight.holding, std::move(changes), sight.inventory.pointers),
-      std::move(until_outdated));
+      UntilSavingGivesWay(coordinator.fleet, sight, rivals, gave_way));
   if (gave_way) {
     unlisted.workers.insert(queue->receivers().begin(), queue->receivers().end());
     co_return Rereplication{.put_off = UrgencyOf(sight, 0, repair.urgency)};
