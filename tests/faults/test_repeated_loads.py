@@ -1,11 +1,11 @@
-"""A repeated load waits only for its own part's copies, and not for a maintenance to end."""
+"""A repeated load counts its own part's copies anew, and waits for no maintenance to end."""
 
 import base64
 import random
 
 import pytest
 
-from harness import wait_until
+from harness import wait_until, write_records
 
 
 @pytest.mark.parametrize("part", ["--part=0/1", "--part=0/2"])
@@ -37,3 +37,38 @@ def test_each_part_of_a_damaged_dataset_can_be_repeated(start_cluster):
     add_all()
     job = cluster.shuffle("d", "--seed=1")
     assert sorted(cluster.run("cat", job).split()) == sorted(b"".join(parts).split())
+
+
+def copies_of(cluster, part):
+    return list(cluster.folder.glob(f"worker-*/blobs/*/block-{part}-*"))
+
+
+@pytest.mark.parametrize("left", [0, 1])
+def test_a_repeated_load_finds_that_files_have_vanished_from_running_workers(start_cluster, left):
+    """The job's commit has had the holders show their copies, and none restarts afterwards."""
+    cluster = start_cluster(workers=3, coordinators=1)
+    cluster.run("dataset", "add", "d", "-", input=b"a\n")
+    cluster.run("wait", cluster.shuffle("d", "--seed=1"), "--all-copies")
+    for copy in copies_of(cluster, 0)[left:]:
+        copy.unlink()
+    cluster.run("dataset", "add", "d", "-", input=b"a\n")
+    assert len(copies_of(cluster, 0)) == 3
+    assert cluster.run("cat", cluster.shuffle("d", "--seed=2")) == b"a\n"
+
+
+def test_a_stored_part_beside_one_in_place_waits_for_its_copies(start_cluster, tmp_path):
+    cluster = start_cluster(workers=3)
+    in_place = write_records(tmp_path / "a.txt", [b"a\n"])
+    cluster.run("dataset", "add", "d", in_place, "--part=0/2", "--in-place")
+    add = ("dataset", "add", "d", write_records(tmp_path / "b.txt", [b"b\n"]), "--part=1/2")
+    cluster.run(*add)
+    for worker in cluster.workers[1:]:
+        worker.wipe()
+    with cluster.start(*add) as load:
+        try:
+            assert b"the load needs" in load.stderr.readline()
+            cluster.up()
+            assert load.wait() == 0
+        finally:
+            load.kill()
+    assert len(copies_of(cluster, 1)) == 3
