@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -73,6 +74,18 @@ char* RealPath(const char* path, char* resolved) {
     return strndup(folder.data(), folder.size());
   }
   return reinterpret_cast<decltype(&RealPath)>(dlsym(RTLD_NEXT, "realpath"))(path, resolved);
+}
+
+// Replaces stat too, so that a unit's stamp, which names its note, is the same in every run.
+int Stat(const char* path, struct stat* status) __asm__("stat");
+int Stat(const char* path, struct stat* status) {
+  static const auto kReal = reinterpret_cast<decltype(&Stat)>(dlsym(RTLD_NEXT, "stat"));
+  const int result = kReal(path, status);
+  if (result == 0 && std::string_view(path).starts_with(kFilePrefix)) {
+    status->st_ctim = {.tv_sec = 1, .tv_nsec = 0};
+    status->st_ino = 0;
+  }
+  return result;
 }
 
 }  // namespace eshuf::sim

@@ -12,11 +12,14 @@
 #include "cluster/client/load/sources.h"
 #include "cluster/client/load/units.h"
 #include "cluster/protocol/coding.h"
+#include "cluster/protocol/digests.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_blocks.h"
 #include "cluster/protocol/load_timing.h"
 #include "records/format/parquet_header.h"
+#include "records/input/unit_stamp.h"
 #include "records/s3/location.h"
+#include "runtime/base/memory.h"
 
 namespace eshuf {
 namespace {
@@ -53,6 +56,11 @@ std::vector<pb::InputUnit> FitToRequests(std::vector<pb::InputUnit> units) {
     }
   }
   return fitted;
+}
+
+bool IsInS3(const pb::InputUnit& unit) {
+  const auto in_s3 = [](const pb::Extent& extent) { return IsS3Url(extent.file().path()); };
+  return std::ranges::all_of(unit.extents(), in_s3);
 }
 
 class FileSource : public BatchSource {
@@ -143,9 +151,8 @@ class FileLoader : public UnitLoader {
   Task<> LearnLinks() { dealer_.set_links(co_await MeasureLinks(*session_, source_.bytes())); }
 
   [[nodiscard]] bool IsForWorkers(size_t number) const {
-    const auto in_s3 = [](const pb::Extent& extent) { return IsS3Url(extent.file().path()); };
     const bool only_workers = in_place_ || cache_;
-    if (!only_workers && !std::ranges::all_of(source_.unit(number).extents(), in_s3)) return false;
+    if (!only_workers && !IsInS3(source_.unit(number))) return false;
     if (part_->format.header().size() <= kWorkersHeaderBytesMax) return true;
     if (!only_workers) return false;
     throw Error(ErrorKind::kInvalid, "a header of more than {} cannot be added {}",
@@ -186,6 +193,7 @@ class FileLoader : public UnitLoader {
   Task<> OfferToWorkers(size_t number) {
     LoadedUnit& unit = part_->units[number];
     Result<> read = co_await Try(HaveRead(number));
+    if (read.ok() && !IsInS3(source_.unit(number))) read = co_await Try(RequireOwnRecords(number));
     unit.by_worker = read.ok();
     if (cache_ && read.Is(ErrorKind::kNotFound)) {
       throw Error(ErrorKind::kInvalid, "--cache is refused, since {}", read.error().what());
@@ -221,6 +229,41 @@ class FileLoader : public UnitLoader {
       if (answered) co_return static_cast<void>(read.value());
       setbacks.Note(read.error(), choice->worker);
     }
+  }
+
+  // A worker may have another file at the same path, of the same size and time. Unless it has read
+  // the very files that this process sees, only their records can tell.
+  Task<> RequireOwnRecords(size_t number) {
+    Host& host = session_->host();
+    const LoadedUnit& unit = part_->units[number];
+    uint64_t stamp = 0;
+    co_await host.Offload([&] { stamp = StampOf(source_.unit(number)); });
+    if (stamp == unit.stamp) co_return;
+    const pb::Digest own = co_await DigestHere(number);
+    const pb::Digest read = DigestOf(unit.list);
+    if (FromMessage(own) == FromMessage(read) && own.sequence() == read.sequence()) co_return;
+    const auto& extents = source_.unit(number).extents();
+    throw Error(ErrorKind::kNotFound,
+                "the workers cannot read the input: they have other records at {}{}, though the "
+                "size and time agree",
+                extents[0].file().path(), extents.size() > 1 ? " or a file after it" : "");
+  }
+
+  Task<pb::Digest> DigestHere(size_t number) {
+    const Semaphore::Permit turn = co_await readers_here_.Acquire();
+    const ReadLimits limits = BlockLimits(session_->memory(), WindowBytesMax(session_->memory()));
+    const Pages buffer(limits.BufferBytes());
+    std::unique_ptr<UnitReader> reader;
+    PartDigest digest;
+    for (bool more = true; more;) {
+      co_await session_->host().Offload([&] {
+        if (!reader) reader = source_.Open(number, limits, buffer.bytes());
+        const std::optional<RecordBatch> batch = reader->Next();
+        if (batch) digest.Append(DescribeBlock(*batch));
+        more = batch.has_value();
+      });
+    }
+    co_return digest.Message();
   }
 
   // Such a worker goes on sending steps, which are empty.
@@ -271,6 +314,7 @@ class FileLoader : public UnitLoader {
       part_->Count(unit, step.counts());
       if (part_->keys) co_await part_->keys->Note(step.keys());
     }
+    unit.stamp = step.stamp();
     call.Finish();
   }
 
@@ -288,6 +332,7 @@ class FileLoader : public UnitLoader {
   Dealer dealer_;
   std::unique_ptr<UnitLoader> here_;
   std::unique_ptr<Semaphore> copies_;
+  Semaphore readers_here_{session_->host().cores()};
 };
 
 }  // namespace

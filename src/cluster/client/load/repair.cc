@@ -96,9 +96,17 @@ Task<> PartRepair::RemakeWhileLoading() {
   }
 }
 
-Task<size_t> PartRepair::Finish(google::protobuf::RepeatedPtrField<pb::DatasetFile> files) {
+Task<size_t> PartRepair::Finish(pb::BlockList whole) {
   Setbacks setbacks(part_->session);
-  *remade_.mutable_files() = std::move(files);
+  remade_.mutable_files()->Swap(whole.mutable_files());
+  for (uint64_t first = 0; const pb::LoadedBlock& loaded : whole.blocks()) {
+    if (loaded.block().source_begin() != 0) {
+      pb::SourceBegin& begin = *remade_.add_source_begins();
+      begin.set_record(first);
+      begin.set_offset(loaded.block().source_begin());
+    }
+    first += loaded.block().digest().records();
+  }
   for (bool sent = false;; sent = true) {
     if (part_->keys) {
       remade_.mutable_keys()->Assign(part_->keys->stored().begin(), part_->keys->stored().end());

@@ -23,9 +23,9 @@ class PartRepair {
   Task<> RemakeWhileLoading();
 
   // Once the units are filled in, and have the part's records: sends what is still lost, and has it
-  // all recorded. The `files` become the part's source, if there are any. Returns how many blocks
-  // it has sent.
-  Task<size_t> Finish(google::protobuf::RepeatedPtrField<pb::DatasetFile> files);
+  // all recorded. The files of `whole` become the part's source, if there are any. Returns how many
+  // blocks it has sent.
+  Task<size_t> Finish(pb::BlockList whole);
 
   // The SequenceHash of each block that has been made again, by the lost one's name.
   [[nodiscard]] const std::map<std::string, uint64_t>& sequences() const { return sequences_; }

@@ -27,6 +27,7 @@ inline constexpr uint64_t kBlocksPerUnit = 8;
 struct LoadedUnit {
   pb::BlockList list;
   bool by_worker = false;
+  uint64_t stamp = 0;          // Of the files that the worker has read.
   std::string beyond_workers;  // Why they could not read it, if its zstd window is too large.
   pb::ReadCounts counts;
 };

@@ -120,10 +120,10 @@ class Upload {
     // A cache goes by the files that were given last.
     if (!session_->sending() && (session_->repairing() || reply.summary().cached())) {
       pb::BlockList whole = WholeList();
-      if (!reply.summary().cached()) whole.clear_files();
+      if (!reply.summary().cached()) whole.Clear();
       if (!whole.files().empty())
         *whole.mutable_files(0)->mutable_read_as() = result_.summary.format();
-      result_.blocks_repaired = co_await repair.Finish(std::move(*whole.mutable_files()));
+      result_.blocks_repaired = co_await repair.Finish(std::move(whole));
     }
     result_.parts_missing = reply.parts_missing();
     result_.repeated = !session_->sending();

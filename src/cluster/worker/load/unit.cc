@@ -18,6 +18,7 @@
 #include "cluster/worker/load/unit_note.h"
 #include "records/input/input.h"
 #include "records/input/key_ledger.h"
+#include "records/input/unit_stamp.h"
 #include "records/s3/location.h"
 
 namespace eshuf {
@@ -52,9 +53,6 @@ class UnitCutter {
   void Rewind(const pb::SignedRoots& roots) {
     batches_read_ = 0;
     unit_ = request_->unit();
-    if (request_->keep() == pb::LoadUnit::STORED && !note_) {
-      note_.emplace(worker_->blobs, *request_, dictionary_bytes_);
-    }
     if (!dictionary_bytes_.empty()) dictionary_.emplace(dictionary_bytes_);
     Reading([&] {
       CheckFormat(request_->format());
@@ -63,6 +61,9 @@ class UnitCutter {
         CheckReadable(extent.file(), request_->keep() == pb::LoadUnit::IN_PLACE);
       }
     });
+    if (stamp_) return;
+    stamp_ = StampOf(unit_);
+    if (stores()) note_.emplace(worker_->blobs, *request_, dictionary_bytes_, *stamp_);
   }
 
   [[nodiscard]] bool stores() const { return request_->keep() == pb::LoadUnit::STORED; }
@@ -83,6 +84,7 @@ class UnitCutter {
     if (piece.batch && piece.index < batches_kept_) return {};
     *piece.step.mutable_counts() = CountsOf(open(unit_));
     piece.step.set_last(!piece.batch);
+    if (!piece.batch) piece.step.set_stamp(stamp_.value_or(0));
     return piece;
   }
 
@@ -147,6 +149,7 @@ class UnitCutter {
   std::string dictionary_bytes_;
   pb::InputUnit unit_;
   std::optional<Dictionary> dictionary_;
+  std::optional<uint64_t> stamp_;  // From before the first read.
   std::optional<UnitNote> note_;
   uint64_t batches_read_ = 0;
   uint64_t batches_kept_ = 0;

@@ -10,11 +10,13 @@ constexpr size_t kNoteBytesMax = 512 * kKiB;
 
 }  // namespace
 
-UnitNote::UnitNote(BlobStore& blobs, const pb::LoadUnit& request, std::string_view dictionary)
+UnitNote::UnitNote(BlobStore& blobs, const pb::LoadUnit& request, std::string_view dictionary,
+                   uint64_t stamp)
     : blobs_(&blobs), owner_(request.upload()) {
   pb::LoadUnit lasting = request;
   lasting.clear_roots();
-  const std::string hash = Sha256(lasting.SerializeAsString().append(dictionary));
+  const std::string hash =
+      Sha256(fmt::format("{} {}{}", stamp, lasting.SerializeAsString(), dictionary));
   name_ = fmt::format("{}{}-{}", kUnitNotePrefix, request.label(), Hex(hash.substr(0, 16)));
 }
 

@@ -2,6 +2,7 @@
 // read it again. No document lists a note, so it is deleted with the load's other leftovers.
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -15,8 +16,9 @@ namespace eshuf {
 // Calls block.
 class UnitNote {
  public:
-  // The note's name follows from all that decides the blocks, the files' versions too.
-  UnitNote(BlobStore& blobs, const pb::LoadUnit& request, std::string_view dictionary);
+  // The note's name follows from all that decides the blocks, the files' stamp too.
+  UnitNote(BlobStore& blobs, const pb::LoadUnit& request, std::string_view dictionary,
+           uint64_t stamp);
 
   // All the unit's steps as one, if the note and all its blocks are here and whole.
   std::optional<pb::UnitStep> Recall();

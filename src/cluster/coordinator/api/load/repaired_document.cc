@@ -5,6 +5,8 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <utility>
+#include <vector>
 
 #include "cluster/coordinator/documents/blob_list.h"
 #include "cluster/coordinator/holdings/holding.h"
@@ -56,11 +58,44 @@ void MoveSource(pb::DatasetFile& file, const pb::DatasetFile& given) {
   *file.mutable_empty_after() = given.empty_after();
 }
 
-// The files keep their names in `locate`. Returns the ends of the records of those whose size has
-// changed, by their beginnings.
-std::map<uint64_t, uint64_t> MoveSources(pb::Dataset& rest, PartPlace place,
-                                         const pb::BlockList& list) {
-  std::map<uint64_t, uint64_t> resized;
+// The records of one file, by their numbers in the document.
+struct FileSpan {
+  uint64_t first = 0;
+  uint64_t end = 0;
+  bool is_replaced = false;
+};
+
+// Which of a cache's offsets still hold. The same records may lie elsewhere in another file of the
+// same size, or in one that was written again, so the load that has just read them decides.
+class SourceBegins {
+ public:
+  SourceBegins(std::vector<FileSpan> files, PartPlace place, const pb::BlockList& list)
+      : files_(std::move(files)) {
+    for (const pb::SourceBegin& begin : list.source_begins()) {
+      read_[place.first_record + begin.record()] = begin.offset();
+    }
+  }
+
+  // That load may have cut a file at other offsets. Then it can only contradict this one.
+  [[nodiscard]] bool Holds(uint64_t record, uint64_t begin) const {
+    const auto file = std::ranges::upper_bound(files_, record, {}, &FileSpan::end);
+    const auto [at, after] = read_.equal_range(record);
+    if (file == files_.end() || (at != after && at->second == begin)) return true;
+    const bool fits_before =
+        at == read_.begin() || std::prev(at)->first < file->first || std::prev(at)->second < begin;
+    const bool fits_after =
+        after == read_.end() || after->first >= file->end || after->second > begin;
+    return !file->is_replaced && fits_before && fits_after;
+  }
+
+ private:
+  std::vector<FileSpan> files_;
+  std::map<uint64_t, uint64_t> read_;
+};
+
+// The files keep their names in `locate`.
+std::vector<FileSpan> MoveSources(pb::Dataset& rest, PartPlace place, const pb::BlockList& list) {
+  std::vector<FileSpan> spans;
   auto given = list.files().begin();
   pb::DatasetFile* first_file = nullptr;
   bool any_elsewhere = false;
@@ -73,9 +108,9 @@ std::map<uint64_t, uint64_t> MoveSources(pb::Dataset& rest, PartPlace place,
                   "make it one of these, first run `eshuf dataset rm`",
                   file.path());
     }
-    if (given->source().size() != file.source().size()) resized[first] = end;
     const bool is_elsewhere =
         WholeSourceOf(*given).SerializeAsString() != WholeSourceOf(file).SerializeAsString();
+    spans.push_back({.first = first, .end = end, .is_replaced = is_elsewhere});
     any_elsewhere |= is_elsewhere;
     if (first_file == nullptr) first_file = &file;
     if (is_elsewhere) MoveSource(file, *given);
@@ -86,7 +121,7 @@ std::map<uint64_t, uint64_t> MoveSources(pb::Dataset& rest, PartPlace place,
     *first_file->mutable_read_as() = list.files(0).read_as();
     first_file->set_header_rows(list.files(0).header_rows());
   }
-  return resized;
+  return spans;
 }
 
 void RequireSameRecords(const pb::Block& lost, const pb::Block& sent) {
@@ -149,8 +184,9 @@ PackedDataset RepairedDocument(const PackedDataset& document, PartPlace place,
   if (!standing.cached && !list.keys().empty() && HasLostKeys(rest, place.part, standing)) {
     RepairKeys(rest, place.part, list);
   }
-  std::map<uint64_t, uint64_t> resized;
-  if (standing.cached && !list.files().empty()) resized = MoveSources(rest, place, list);
+  std::vector<FileSpan> files;
+  if (standing.cached && !list.files().empty()) files = MoveSources(rest, place, list);
+  const SourceBegins begins(std::move(files), place, list);
   std::map<std::string_view, const pb::Block*> sent;
   for (const pb::LoadedBlock& loaded : list.blocks()) {
     sent[StemOf(loaded.block().blob().name())] = &loaded.block();
@@ -162,8 +198,7 @@ PackedDataset RepairedDocument(const PackedDataset& document, PartPlace place,
     const uint64_t first = std::exchange(end, end + before.digest().records());
     if (!IsWithin(place, first) || before.has_in_place()) continue;
     pb::Block block = before;
-    const auto file = resized.upper_bound(first);
-    if (file != resized.begin() && first < std::prev(file)->second) block.clear_source_begin();
+    if (!begins.Holds(first, block.source_begin())) block.clear_source_begin();
     const std::vector<WorkerId> holders = standing.holders(before.blob());
     const auto is_listed = [&](WorkerId worker) { return Lists(before.blob(), worker); };
     const auto again = sent.find(StemOf(before.blob().name()));

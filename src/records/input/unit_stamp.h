@@ -1,0 +1,17 @@
+// Tells whether two looks at a unit's local files have met the very same files. Their size and
+// modification time cannot: `cp -p`, `rsync` and `tar` set those to anything.
+#pragma once
+
+#include <cstdint>
+
+#include "records/format/format.pb.h"
+
+namespace eshuf {
+
+// Equal stamps mean the same files, unchanged, even on two machines that share them. Unequal ones
+// say nothing, since a copy has another stamp. It is 0 for a unit of objects, whose ETags follow
+// from their bytes. A file that cannot be read gives a stamp that equals no other, and its reader
+// tells the cause. It blocks, and throws kUnavailable if a mount hangs.
+uint64_t StampOf(pb::InputUnit unit);
+
+}  // namespace eshuf
