@@ -1,5 +1,6 @@
 #include "cluster/client/load/keys.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "cluster/protocol/load_blocks.h"
@@ -31,12 +32,30 @@ Task<> KeyChecker::CheckPart() {
   if (!unsent_.empty()) co_await StoreUnsent();
 }
 
-Task<> KeyChecker::CheckAllParts(const pb::JoinReply& reply) {
+// The healer may put a lost worker's keys elsewhere, and a repair may replace them with others.
+Task<> KeyChecker::CheckAllParts(pb::JoinReply reply) {
   ledger_ = NewLedger();
-  for (const pb::Blob& stored : reply.keys_to_check()) {
-    const std::string bytes = co_await DownloadWithRetries(*session_, stored);
+  Setbacks setbacks(*session_);
+  for (int next = 0; next < reply.keys_to_check_size();) {
+    const pb::Blob stored = reply.keys_to_check(next);
+    Result<std::string> bytes = co_await Try(session_->Download(stored));
+    if (!bytes.ok()) {
+      setbacks.Note(bytes.error());
+      co_await session_->host().Sleep(kSlowPoll);
+      const pb::JoinRequest request;
+      pb::JoinReply newer = co_await session_->Join(request);
+      if (!std::ranges::equal(newer.keys_to_check(), reply.keys_to_check(), {}, &pb::Blob::name,
+                              &pb::Blob::name)) {
+        ledger_ = NewLedger();
+        next = 0;
+      }
+      reply = std::move(newer);
+      continue;
+    }
+    setbacks = Setbacks(*session_);
+    ++next;
     pb::SampleKeys keys;
-    if (!keys.ParseFromString(bytes)) {
+    if (!keys.ParseFromString(bytes.value())) {
       throw Error(ErrorKind::kInvalid, "{} holds no keys", stored.name());
     }
     co_await session_->host().Offload([&] { ledger_->Add(keys); });

@@ -21,7 +21,7 @@ class KeyChecker {
 
   // After the last Note. These throw kInvalid, naming a repeated key and its files.
   Task<> CheckPart();
-  Task<> CheckAllParts(const pb::JoinReply& reply);
+  Task<> CheckAllParts(pb::JoinReply reply);
 
   std::deque<pb::LoadedBlock>& stored() { return stored_; }
 
