@@ -135,6 +135,7 @@ struct Copier::Order {
   uint64_t bytes = 0;
   Urgency urgency = Urgency::kDataset;
   int timeout = 0;  // See Transfer.
+  bool is_scattered = false;
   std::shared_ptr<CopySpeeds> speeds;
   pb::CopyBlob request;
   const Member* destination = nullptr;
@@ -251,7 +252,8 @@ const Member* Copier::ChooseDestination(Cargo cargo, std::span<const WorkerId> a
 }
 
 // A worker's load is the copies that it receives beyond those that fill its link. A slow one is
-// still better than a long line at another.
+// still better than a long line at another. It also gets one ordinary copy at a time, since it may
+// only have seemed slow, and no link can be spared.
 const Member* Copier::ChooseFreeLink(Cargo cargo, std::span<const WorkerId> apart,
                                      const std::set<WorkerId>& tried, Urgency urgency) {
   const Membership& membership = fleet_.membership;
@@ -261,7 +263,9 @@ const Member* Copier::ChooseFreeLink(Cargo cargo, std::span<const WorkerId> apar
     // A new machine's link bounds how soon it has its share, so it must never wait for a copy.
     const bool is_new = kNewBelowAShareBy * stored_bytes_[worker.id()] < stored_share_;
     const size_t full = SendsAtOnce(worker, urgency) + (is_new ? 1 : 0);
-    const size_t load = in.load + 1 + (fleet_.host.Now() < in.slow_until ? 2 * full : 0);
+    const bool is_trial = urgency > Urgency::kLastSegment && in.load == 0;
+    const bool is_slow = fleet_.host.Now() < in.slow_until && !is_trial;
+    const size_t load = in.load + 1 + (is_slow ? 2 * full : 0);
     const bool fills_up = membership.disks().Fullness(worker.id()) > 0.5;
     return Bid{.is_late = worker.late() || !worker.live,
                .load = static_cast<int64_t>(std::max(load, full) - full),
@@ -311,7 +315,12 @@ Task<> Copier::ThrowIfOutrun(const Order& order) {
   while (!is_outrun() || AreManySlowBeside(order.destination->id())) {
     co_await host.Sleep(kWatchPause);
   }
-  receiving_[order.destination->id()].slow_until = host.Now() + kSlowReceiverRest;
+  // One connection may stall after lost packets. The receiver is not to blame if a later copy of
+  // the same size has overtaken this one.
+  Gate& in = receiving_[order.destination->id()];
+  if (in.last_made_began < began || 2 * in.last_made_bytes < order.bytes) {
+    in.slow_until = host.Now() + kSlowReceiverRest;
+  }
   throw Error(ErrorKind::kUnavailable, "a copy takes too long");
 }
 
@@ -352,7 +361,7 @@ Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency 
   order->urgency = urgency;
   order->timeout = timeout;
   if (batch != nullptr) order->speeds = batch->speeds_;
-  const bool fills_gaps = batch != nullptr && batch->scatters_;
+  const bool fills_gaps = order->is_scattered = batch != nullptr && batch->scatters_;
   Passage& out = order->passages.emplace_back(sending_[sources.front()], fills_gaps);
   co_await out.Enter(urgency, is_retry);
   if (urgency > Urgency::kSegment) {
@@ -385,7 +394,7 @@ Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency 
   Passage& in = order->passages.emplace_back(receiving_[destination->id()], fills_gaps);
   const Instant slow_until = receiving_[destination->id()].slow_until;
   co_await in.Enter(urgency);
-  if (timeout > 0 && receiving_[destination->id()].slow_until != slow_until) co_return false;
+  if (timeout > 0 && receiving_[destination->id()].slow_until > slow_until) co_return false;
   if (!fleet_.IsAtHand(*destination) || !HasRoom(*destination, cargo, urgency)) co_return false;
   if (batch != nullptr && batch->called_off()) co_return false;
 
@@ -425,6 +434,14 @@ Task<bool> Copier::Carry(std::unique_ptr<Order> order) {
   if (copied.Is(ErrorKind::kExhausted)) membership.disks().NoteFull(destination.id());
   if (copied.Is(ErrorKind::kUnavailable)) membership.Doubt(destination.id());
   if (!copied.ok()) co_return false;
+  Gate& in = receiving_[destination.id()];
+  if (began >= in.last_made_began) {
+    in.last_made_began = began;
+    in.last_made_bytes = order->bytes;
+  }
+  const bool has_passed_a_trial =
+      order->timeout == 1 && order->is_scattered && began + kSlowReceiverRest > in.slow_until;
+  if (has_passed_a_trial) in.slow_until = Instant::min();
   bytes_copied_ += order->bytes;
   time_taken_ += fleet_.host.Now() - began;
   time_allowed_ += AmpleTimeFor(order->bytes);

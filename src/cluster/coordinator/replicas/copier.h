@@ -164,9 +164,11 @@ class Copier {
   struct Gate {
     size_t limit = SIZE_MAX;
     std::multiset<Urgency> running;
-    size_t load = 0;                      // Running or waiting.
-    uint64_t bytes_given = 0;             // To a receiver, so far.
-    Instant slow_until = Instant::min();  // Of a receiver that has dawdled.
+    size_t load = 0;                           // Running or waiting.
+    uint64_t bytes_given = 0;                  // To a receiver, so far.
+    Instant slow_until = Instant::min();       // Of a receiver that has dawdled.
+    Instant last_made_began = Instant::min();  // Of the youngest copy that a receiver has made.
+    uint64_t last_made_bytes = 0;
     TurnLine line;
 
     [[nodiscard]] size_t RunningUpTo(Urgency urgency) const;
