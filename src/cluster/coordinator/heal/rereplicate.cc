@@ -63,6 +63,12 @@ Task<> ListBesideCopies(CoordinatorContext& coordinator, const Sight& sight, Hol
   if (listed.ok()) unlisted.plans = 0;
 }
 
+bool NeedsAllLinks(const Repair& repair) {
+  const std::set<WorkerId>& needed = repair.plan.left.needed.workers;
+  return repair.sight->set_size() > 1 && repair.sight->survey.losses_pile_up() &&
+         LossesNeedAllLinks(repair.coordinator.fleet.membership, {needed.begin(), needed.end()});
+}
+
 // Re-replicates what the workers in `drains` are needed for, or everything if there are none.
 Task<Rereplication> RereplicateFor(const std::set<WorkerId>& drains, const Repair& repair) {
   CoordinatorContext& coordinator = repair.coordinator;
@@ -72,11 +78,7 @@ Task<Rereplication> RereplicateFor(const std::set<WorkerId>& drains, const Repai
   UnlistedCopies& unlisted = repair.unlisted;
   std::function<bool()> is_outdated;
   CopyBatch batch(coordinator.host, [&] { return is_outdated(); }, CopyBatch::Rest::kHandedOn);
-  const std::set<WorkerId>& needed = plan.left.needed.workers;
-  if (sight.set_size() > 1 && sight.survey.losses_pile_up() &&
-      LossesNeedAllLinks(coordinator.fleet.membership, {needed.begin(), needed.end()})) {
-    batch.Scatter();
-  }
+  if (NeedsAllLinks(repair)) batch.Scatter();
   const auto queue = std::make_shared<RepairQueue>(coordinator.fleet, repair.copier, repair.sight,
                                                    repair.urgency, drains, repair.speeds);
   const bool can_save =
@@ -125,7 +127,7 @@ Task<Rereplication> RereplicateFor(const std::set<WorkerId>& drains, const Repai
   HolderChanges changes = co_await queue->Changes();
   const uint64_t copies_made = queue->copies_made();
   const std::string_view event = queue->event();
-  let_it_stand();
+  if (drains.empty()) let_it_stand();  // A drain waits for the save, which full links would slow.
   AddDocuments(coordinator.fleet.membership, sight, plan, changes);
   if (changes.empty()) co_return rereplication;
   bool gave_way = false;
@@ -169,6 +171,8 @@ Task<Rereplication> Rereplicate(const Repair& repair) {
   std::set<WorkerId> drains = repair.plan.left.needed.workers;
   const Membership& membership = repair.coordinator.fleet.membership;
   std::erase_if(drains, [&](WorkerId worker) { return !membership.Drains(worker); });
+  // Once notices run out or machines vanish in a row, the other missing copies must not starve.
+  if (NeedsAllLinks(repair)) drains.clear();
   if (!drains.empty()) {
     const Rereplication rereplication = co_await RereplicateFor(drains, repair);
     if (rereplication.changed || rereplication.put_off) co_return rereplication;
