@@ -199,14 +199,15 @@ void Copier::set_stored_bytes(std::map<WorkerId, uint64_t> bytes) {
 }
 
 // What a job saves from a leaving worker must not hold back the pulls that save its runs.
-pb::LinkClass Copier::LinkClassOf(Urgency urgency) const {
+pb::LinkClass Copier::LinkClassOf(Urgency urgency, bool is_scattered) const {
   if (urgency == Urgency::kCommit) return pb::LINK_JOB;
   if (fleet_.is_for_job) return urgency > Urgency::kSegment ? pb::LINK_JOB : pb::LINK_UNSHARED;
-  if (urgency <= Urgency::kLastCopy || urgency == Urgency::kLastSegment) return pb::LINK_RESCUE;
+  if (is_scattered || urgency <= Urgency::kLastCopy || urgency == Urgency::kLastSegment)
+    return pb::LINK_RESCUE;
   if (urgency <= Urgency::kDrain) return pb::LINK_URGENT;
   const bool is_owed =
       urgency <= Urgency::kSegment || (spares_are_behind_ && urgency != Urgency::kEvening);
-  return is_owed ? pb::LINK_REPAIR : pb::LINK_UNSHARED;
+  return is_owed ? pb::LINK_REPAIR : pb::LINK_JOB;
 }
 
 bool Copier::HasRoom(const Member& worker, Cargo cargo, Urgency urgency) const {
@@ -379,7 +380,7 @@ Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency 
 
   pb::CopyBlob& request = order->request;
   request.set_slack_ms(TimeForStalls(fleet_) / 2 / 1ms);
-  request.set_link_class(LinkClassOf(urgency));
+  request.set_link_class(LinkClassOf(urgency, order->is_scattered));
   *request.mutable_blob() = cargo.blobs.front();
   request.mutable_more()->Add(cargo.blobs.begin() + 1, cargo.blobs.end());
   for (const WorkerId source : sources) {

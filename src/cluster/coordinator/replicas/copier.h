@@ -78,8 +78,8 @@ class CopyBatch {
 
   // The copies leave the fixed sets of holders, and each goes to the emptiest worker whose link is
   // free. So no two losses leave one machine with more last copies than it can send before a third.
-  // Other copies then fill the gaps beside last ones, since the next loss makes last copies of
-  // them.
+  // All copies then go as last ones do, and fill the gaps beside those, since the next loss makes
+  // last copies of them.
   void Scatter() { scatters_ = true; }
 
  private:
@@ -188,7 +188,7 @@ class Copier {
   };
   using CargoKey = std::pair<uint64_t, uint64_t>;
 
-  [[nodiscard]] pb::LinkClass LinkClassOf(Urgency urgency) const;
+  [[nodiscard]] pb::LinkClass LinkClassOf(Urgency urgency, bool is_scattered) const;
   Task<> Paced(Task<> step);
   [[nodiscard]] bool HasRoom(const Member& worker, Cargo cargo, Urgency urgency) const;
   const Member* ChooseDestination(Cargo cargo, std::span<const WorkerId> apart,
