@@ -82,12 +82,11 @@ TEST(Repairs, ADatasetGetsAThirdOfTheLinksBesideLargeJobs) {
   EXPECT_EQ(Play(1, SlowLinks(kMachines, kLinkBytesPerSecond), LoseCopiesOfADataset).violation, "");
 }
 
-// The blocks go first, once their grace is over.
+// The blocks have a longer grace, and so are not in the way.
 Task<> LoseCopiesOfAnEpoch(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "cold", kColdBytes, 400);
   const Places segments = co_await ShuffleCold(cluster, api);
-  const Duration limit =
-      kHealingGraceBesideJobs + TimeAtAThird((5 * kColdBytes) + (3 * kHotBytes)) + kMargin;
+  const Duration limit = kHealingGrace + TimeAtAThird(2 * kColdBytes) + kMargin;
   co_await ExpectHealedBesideJobs(cluster, api, segments, 2, limit);
 }
 

@@ -81,6 +81,8 @@ pb::LinkClass LinkShare::MostUrgent() const {
   return pb::LINK_JOB;
 }
 
+bool LinkShare::IsFullOfRescues() const { return Count(pb::LINK_RESCUE) >= kRescuesThatFillALink; }
+
 bool LinkShare::Admits(uint64_t bytes) const {
   const pb::LinkClass most_urgent = MostUrgent();
   return most_urgent == pb::LINK_JOB || bytes <= earned_bytes_ ||

@@ -48,6 +48,9 @@ class LinkShare {
 
   [[nodiscard]] bool CarriesCopies() const { return MostUrgent() > pb::LINK_JOB; }
 
+  // Whether last copies need the whole link, so that jobs may keep nothing open unpaid.
+  [[nodiscard]] bool IsFullOfRescues() const;
+
  private:
   // The transfers of one class. The next copy follows after a round trip to the coordinator, and
   // jobs must not fill the link meanwhile. So copies count for a moment after their end.

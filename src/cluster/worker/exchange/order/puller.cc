@@ -318,7 +318,7 @@ void Puller::Ask(Pull& pull, std::vector<SlotRange> runs) {
     pull.list_versions.push_back(list.VersionOf(WaveOf(job_->waves(), run.begin)));
   }
   pull.runs = std::move(runs);
-  pull.answering = pull.lacks_room = false;
+  pull.answering = pull.lacks_room = pull.is_unpaid = false;
   pull.yields = Yield::kNo;
   pull.call.Spawn(
       Call(pull, std::make_unique<OpenPulls::Pull>(task_->state.open_pulls, number_,
@@ -352,6 +352,9 @@ void Puller::AskAgain(const Window& window) {
 // Returns the part of the window that stays unused for want of runs.
 double Puller::StartPulls() {
   DropPulls([](const Pull& pull) { return !pull.busy() && (!pull.failed || pull.runs.empty()); });
+  if (task_->worker.link_in.IsFullOfRescues()) {
+    DropPulls([](const Pull& pull) { return pull.busy() && pull.is_unpaid; });
+  }
   Window window = MeasureWindow();
   AskAgain(window);
   const auto is_free = [&](uint32_t source) {
@@ -560,6 +563,8 @@ Task<> Puller::Receive(Pull& pull) {
     request.set_bytes_expected(BytesExpected(SlotsIn(pull.runs)));
     transfer.emplace(task_->worker.link_in, LinkClassOfJob(*host_), request.bytes_expected());
     if (!transfer->has_begun()) co_await YieldHere(pull, *transfer);
+    pull.is_unpaid =
+        LinkClassOfJob(*host_) == pb::LINK_JOB && !task_->worker.link_in.IsFullOfRescues();
   }
   pull.awaits_answer = transfer.has_value();
   RpcClient::Call call =

@@ -51,6 +51,7 @@ class Puller {
     Instant retry_at;
     Yield yields = Yield::kNo;
     bool awaits_answer = false;  // From another worker. A call that fails is none.
+    bool is_unpaid = false;  // It began before last copies filled the link, and ends if they do.
     bool answering = false;
     bool asked_again = false;
     bool failed = false;
