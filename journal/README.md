@@ -89,6 +89,8 @@ To understand the design, read the first entry of each group, in this order.
 | [draining](draining.md) | Three ways in which "can be stopped" was false. |
 | [no-quiet-moment](no-quiet-moment.md) | Each change of a worker restarted all healing. Copies now outlive their plan, and a drain is judged by its own data. |
 | [losses-in-a-row](losses-in-a-row.md) | The healer used a quarter of its links while machines vanished. Copies now leave the fixed sets for the emptiest free link. |
+| [a-standing-queue](a-standing-queue.md) | Copying goes on while the healer plans, and the largest group of blocks with the same holders goes first. |
+| [shared-links](shared-links.md) | On each worker, the bytes of repairs pay for those of jobs. That replaced a gate that counted copies, and the pause of all jobs. |
 | [notices-beside-jobs](notices-beside-jobs.md) | Steady notices leave a job too little of the links to end, and drains fall behind. Copying for the oldest drain first did not help. |
 | [sending-from-the-source](sending-from-the-source.md) | A machine that joins stores a cache's block from its source and sends it, and so does any while a holder is gone. |
 | [progress-only-grows](progress-only-grows.md) | A job copies finished segments only once losses recur, and keeps its cuts, so its end is no race. |

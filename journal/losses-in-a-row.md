@@ -1,5 +1,7 @@
 # Losses in a row
 
+*The pause of jobs is superseded by [shared-links](shared-links.md), and the plans by [a-standing-queue](a-standing-queue.md).*
+
 ## The problem
 
 After [no-quiet-moment](no-quiet-moment.md), sudden losses still took blocks at twice the capacity that the copies need: in 5 of 12 runs of `churn_sweep` with a loss every 5 s, and in 6 of 9
