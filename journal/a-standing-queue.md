@@ -61,5 +61,6 @@ At 1.67 times the capacity beside a job, that and [the shared links](shared-link
 ## What is left
 
 The real healer gives a new machine 14.5 blocks in a gap, and a holder can save about eight last copies before the next loss, where the model saves thirteen: those begin beside four copies that are already on their way.
-So with these victims twice the capacity is the edge. At 1.9 times nearly every run loses blocks. [The manual](../docs/copies.md#machines-that-keep-leaving) has the figures.
+So with these victims twice the capacity is the edge. At 1.9 times nearly every run loses blocks, and at 2.2 none of 12 did.
+On real processes and a very busy machine, with the oldest victim at twice the capacity, one run of 30 losses kept all blocks, and one lost 2 of 480 at the 24th. [The manual](../docs/copies.md#machines-that-keep-leaving) has the figures.
 Untried are smaller units than a block, which would let a last copy overtake, and resuming a copy from another holder when its source vanishes.

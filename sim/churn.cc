@@ -76,16 +76,7 @@ class SpotFleet {
   Task<> ShuffleForEver() {
     for (uint64_t seed = 0;; ++seed) {
       if ((co_await Try(TimeJob(*api_, "0", std::to_string(seed)))).ok()) ++outcome_->epochs;
-      if (!churn_->keeps_epochs) (void)co_await Try(RemoveEpochs());
-    }
-  }
-
-  Task<> RemoveEpochs() {
-    const nlohmann::json listed = co_await api_->Get("/v1/jobs");
-    for (const nlohmann::json& job : listed.at("jobs")) {
-      HttpRequest remove{.method = "DELETE",
-                         .path = "/v1/jobs/" + job.at("job").get<std::string>()};
-      co_await api_->SendForJson(std::move(remove));
+      if (!churn_->keeps_epochs) (void)co_await Try(RemoveEpochs(*api_));
     }
   }
 
@@ -189,6 +180,14 @@ ClusterPlan SlowLinks(uint32_t machines, uint64_t link_bytes_per_second) {
                                      .core_bytes_per_message = 100,
                                      .slice_bytes = 4 * kKiB,
                                      .cached = true}};
+}
+
+Task<> RemoveEpochs(ApiClient& api) {
+  const nlohmann::json listed = co_await api.Get("/v1/jobs");
+  for (const nlohmann::json& job : listed.at("jobs")) {
+    HttpRequest remove{.method = "DELETE", .path = "/v1/jobs/" + job.at("job").get<std::string>()};
+    co_await api.SendForJson(std::move(remove));
+  }
 }
 
 ChurnOutcome PlayChurn(const Churn& churn) {

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <string>
 
+#include "cluster/client/api_client.h"
 #include "runtime/io/host.h"
 #include "sim/scenario.h"
 
@@ -49,6 +50,8 @@ struct ChurnOutcome {
 };
 
 ChurnOutcome PlayChurn(const Churn& churn);
+
+Task<> RemoveEpochs(ApiClient& api);  // And the jobs that have yet to commit.
 
 // Small workers, of whose hardware only the links bind.
 ClusterPlan SlowLinks(uint32_t machines = 12, uint64_t link_bytes_per_second = 200'000);

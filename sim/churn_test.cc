@@ -211,6 +211,8 @@ Task<> GrowBesideLargeJobs(Cluster& cluster, ApiClient& api) {
   co_await cluster.client.Sleep(30s);
   EXPECT_EQ(CopiesFromMachine(cluster, before), 0);
   runs.Cancel();
+  // Spares could give the new machines their share, and no block would then have to move.
+  co_await RemoveEpochs(api);
   for (int waits = 0; waits < 60 && CopiesFromMachine(cluster, before) < 100; ++waits) {
     co_await cluster.client.Sleep(10s);
   }

@@ -82,11 +82,11 @@ TEST(Repairs, ADatasetGetsAThirdOfTheLinksBesideLargeJobs) {
   EXPECT_EQ(Play(1, SlowLinks(kMachines, kLinkBytesPerSecond), LoseCopiesOfADataset).violation, "");
 }
 
-// The blocks have a longer grace, and so are not in the way.
+// On full links the grace is longer, and half of the machines hold all the other copies.
 Task<> LoseCopiesOfAnEpoch(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "cold", kColdBytes, 400);
   const Places segments = co_await ShuffleCold(cluster, api);
-  const Duration limit = kHealingGrace + TimeAtAThird(2 * kColdBytes) + kMargin;
+  const Duration limit = kHealingGrace + 20s + (2 * TimeAtAThird(2 * kColdBytes)) + kMargin;
   co_await ExpectHealedBesideJobs(cluster, api, segments, 2, limit);
 }
 

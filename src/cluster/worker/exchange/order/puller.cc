@@ -285,11 +285,12 @@ Puller::Window Puller::MeasureWindow() const {
   for (const Pull& pull : pulls_) {
     if (!pull.busy() || pull.failed) continue;
     const bool is_late = IsLate(pull, now);
-    if (pull.yields == Yield::kAtSource) {
-      ++window.slow;
-    } else if (pull.yields == Yield::kHere || (!is_late && now - pull.asked <= time_in_window)) {
+    const bool is_in_window = pull.yields == Yield::kNo
+                                  ? !is_late && now - pull.asked <= time_in_window
+                                  : pull.yields == Yield::kHere;
+    if (is_in_window) {
       window.taken += PiecesIn(pull.runs);
-    } else if (pull.answering || !job_->has_waves()) {
+    } else if (pull.answering || pull.yields == Yield::kAtSource || !job_->has_waves()) {
       ++window.slow;
     }
     window.unanswered += pull.answering || is_late ? 0 : 1;
