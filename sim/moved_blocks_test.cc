@@ -128,15 +128,22 @@ TEST(MovedBlocks, WhatAJobCopiesRoundBrokenLinksStaysWhileItRuns) {
   EXPECT_LE(ExpectNoCopyDeleted(std::bind_front(StrikeAHolderOfACache, kCacheForWaves, cut)), 1);
 }
 
-Task<> MendOnceRefused(Cluster& cluster, SourceFiles& source) {
-  while (!cluster.world.outcome().counts.contains("source_not_copied")) {
+// A job makes no copies of its own once it has found its source changed, or the holder cut off.
+Task<> MendOnceAPassIsNeeded(Cluster& cluster, SourceFiles& source) {
+  const Counts& counts = cluster.world.outcome().counts;
+  while (!counts.contains("source_not_copied") && !counts.contains("links_broken")) {
     co_await cluster.client.Sleep(1ms);
   }
   source.Mend();
 }
 
-// A job that has found its source changed makes no copies of its own, and so asks for a pass.
-Task<> CutOffAHolderAndSpoilAtFirst(Cluster& cluster, ApiClient& api) {
+Task<> MendAfterSomePasses(Cluster& cluster, SourceFiles& source) {
+  co_await cluster.client.Sleep(50s);
+  source.Mend();
+}
+
+Task<> CutOffAHolderAndSpoilAtFirst(Task<> (*mend)(Cluster&, SourceFiles&), Cluster& cluster,
+                                    ApiClient& api) {
   const Records records(kCacheForWaves);
   SourceFiles source(records, kParts, 1);
   co_await CacheInParts(source, api);
@@ -144,12 +151,19 @@ Task<> CutOffAHolderAndSpoilAtFirst(Cluster& cluster, ApiClient& api) {
   Dice dice(1);
   for (uint32_t spoilt = 0; spoilt < 10 * kParts; ++spoilt) source.Spoil(dice);
   TaskGroup mending(cluster.client);
-  mending.Spawn(MendOnceRefused(cluster, source));
+  mending.Spawn(mend(cluster, source));
   co_await Within(api.host(), 120s, "the job", TimeJob(api, "data", "1"));
 }
 
 TEST(MovedBlocks, WhatIsReadAgainRoundBrokenLinksStaysWhileTheJobRuns) {
-  EXPECT_EQ(ExpectNoCopyDeleted(CutOffAHolderAndSpoilAtFirst), 1);
+  const Script script = std::bind_front(CutOffAHolderAndSpoilAtFirst, MendOnceAPassIsNeeded);
+  EXPECT_EQ(ExpectNoCopyDeleted(script), 1);
+}
+
+// The job holds most of the workers' memory while it waits.
+TEST(MovedBlocks, AJobGoesOnOnceMissingFilesAreBack) {
+  const Script script = std::bind_front(CutOffAHolderAndSpoilAtFirst, MendAfterSomePasses);
+  EXPECT_GE(ExpectNoCopyDeleted(script), 1);
 }
 
 Task<> RebootDrainingHoldersAndCoordinators(Cluster& cluster, ApiClient& api) {

@@ -103,7 +103,9 @@ Task<> WithRoomToRead(WorkerContext& worker, RowsHelpers& helpers, const pb::For
     Task<> attempt = IsParquet(format) ? ReadByHelper(worker.host, helpers, format, limits, noting)
                                        : ReadHere(worker, format, limits, noting);
     const Result<> done = co_await Try(std::move(attempt));
-    const bool refused = done.Is(ErrorKind::kInvalid) || done.Is(ErrorKind::kNotFound);
+    // More memory brings no missing file back, and the job that waits for the answer may hold it.
+    const bool refused =
+        done.Is(ErrorKind::kInvalid) || (IsParquet(format) && done.Is(ErrorKind::kNotFound));
     if (window_bytes != 0 && limits.decoder_bytes_max < ample.decoder_bytes_max) {
       limits.decoder_bytes_max = std::min(
           std::bit_ceil(std::min(window_bytes, ample.decoder_bytes_max)), ample.decoder_bytes_max);
