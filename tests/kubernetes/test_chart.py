@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 from one_node import CHART
+from open_bugs import open_bug, the_bug
 
 HELM = shutil.which("helm", path=Path(sys.executable).parent)
 pytestmark = pytest.mark.skipif(not HELM, reason="scripts/test had no micromamba")
@@ -89,3 +90,12 @@ def test_a_workers_probe_can_pass(settings, path, scheme):
 def test_bad_values_are_refused(setting, named):
     result = helm("template my", "image=i", setting)
     assert (result.returncode, named in result.stderr) == (1, True), result.stderr
+
+
+@open_bug("the pods must start together, and such a StatefulSet rolls past its unready pods")
+def test_a_rollout_waits_for_a_lost_host():
+    """Kubernetes looks at the other pods only under OrderedReady. Budgets do not bind rollouts."""
+    spec = render()["StatefulSet", "my-meta"]["spec"]
+    is_manual = spec.get("updateStrategy", {}).get("type") == "OnDelete"
+    with the_bug():
+        assert is_manual or spec.get("podManagementPolicy") != "Parallel"

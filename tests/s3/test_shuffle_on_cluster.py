@@ -8,41 +8,23 @@ from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+from cluster_shuffles import (
+    RECORDS,
+    command,
+    fail_at_the_export,
+    holdings,
+    put_input,
+    stop_after_some_shards,
+)
 from open_bugs import open_bug, the_bug
 from s3_objects import lines
 from s3_server import KEYS
 
 from harness import PATIENCE_S, Team, assert_output, wait_until, write_records
 
-RECORDS = lines(3000)
-
-
-def put_input(bucket, records=RECORDS):
-    for number in range(3):
-        text = b"".join(records[number * 1000 : (number + 1) * 1000])
-        bucket.put(f"in/{number}.txt.gz", gzip.compress(text))
-
-
-def command(bucket, *flags):
-    return "shuffle", bucket.url("in/"), "-o", bucket.url("out"), "--cluster", "--shards=8", *flags
-
-
-def holdings(cluster):
-    listing = cluster.json("dataset", "list")
-    return listing["datasets"] + listing["uploads"] + cluster.json("jobs")["jobs"]
-
 
 def files_in(folder):
     return {path.name: path.read_bytes() for path in folder.iterdir()}
-
-
-def fail_at_the_export(cluster, proxy, bucket, *flags):
-    proxy.meddle = lambda request: "deny" if "shard-00005" in request.path else None
-    errors = cluster.fail(*command(bucket, *flags))
-    assert "AccessDenied" in errors
-    proxy.meddle = lambda request: None
-    proxy.requests.clear()
-    return errors
 
 
 def test_it_writes_the_folders_of_the_local_command(s3_cluster, tmp_path):
@@ -242,3 +224,15 @@ def test_a_run_that_meets_another_unfinished_export_leaves_nothing(s3_cluster, b
     bucket.put("out/.eshuf-export-1/claim-of-another", b"")
     assert "another unfinished export" in s3_cluster.fail(*command(bucket, "--seed=1"))
     assert not holdings(s3_cluster)
+
+
+def test_a_run_with_a_wrong_flag_does_not_lock_out_the_right_one(
+    s3_cluster, start_cluster, proxy, bucket
+):
+    put_input(bucket)
+    stop_after_some_shards(s3_cluster, proxy, bucket, command(bucket, "--seed=1"))
+    s3_cluster.down()
+    new = start_cluster(workers=1, coordinators=1)
+    new.fail(*command(bucket, "--seed=2"))
+    new.run(*command(bucket, "--seed=1"))
+    assert not holdings(new)

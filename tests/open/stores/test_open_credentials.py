@@ -1,0 +1,124 @@
+"""Open bugs of credentials. Every issuer is a stand-in on loopback."""
+
+import json
+import subprocess
+import sys
+import threading
+
+import pytest
+from open_bugs import open_bug, the_bug, within
+from role_services import role_services
+from s3_objects import lines
+from s3_server import ACCESS_KEY, KEYS, SECRET_KEY
+
+from harness import PATIENCE_S, ROOT, Eshuf, Team, wait_until, write_records
+
+
+@pytest.fixture
+def issuer():
+    with role_services(lambda name: (ACCESS_KEY, SECRET_KEY, "")) as mock:
+        yield mock
+
+
+@pytest.fixture
+def folder(eshuf, bucket):
+    eshuf.run("shuffle", "-", "-o", bucket.url("out"), input=b"record\n" * 100)
+    return bucket.url("out")
+
+
+def as_container(issuer):
+    return {"AWS_CONTAINER_CREDENTIALS_FULL_URI": f"{issuer.url}/v1/credentials"}
+
+
+def as_instance(issuer):
+    return {"AWS_EC2_METADATA_DISABLED": "false", "AWS_EC2_METADATA_SERVICE_ENDPOINT": issuer.url}
+
+
+@open_bug("a unit that waits for keys blocks the loop that would give its turn away", strict=False)
+def test_one_teams_silent_issuer_holds_up_no_other_teams_load(start_cluster, bucket, tmp_path):
+    silent, asked = tmp_path / "silent", tmp_path / "asked"
+    keys = json.dumps({"Version": 1, "AccessKeyId": ACCESS_KEY, "SecretAccessKey": SECRET_KEY})
+    script = f"while [ -e {silent} ]; do touch {asked}; sleep 0.1; done; echo '{keys}'"
+    config = f"""
+[profile vision]
+eshuf_roots = {bucket.url("vision")}
+aws_access_key_id = {ACCESS_KEY}
+aws_secret_access_key = {SECRET_KEY}
+[profile speech]
+eshuf_roots = {bucket.url("speech")}
+credential_process = /bin/sh {write_records(tmp_path / "issuer", [script.encode()])}
+"""
+    write_records(tmp_path / "config", [config.encode()])
+    cluster = start_cluster(
+        workers=1, coordinators=1, environment={"AWS_CONFIG_FILE": str(tmp_path / "config")}
+    )
+
+    def start_load(name):
+        for number in range(24):
+            bucket.put(f"{name}/{number}.txt", b"".join(lines(1000, f"{name}{number}")))
+        token = cluster.json("team", "add", name, "--root", bucket.url(name))["token"]
+        team = Team(cluster, name, token)
+        return team.start(
+            "dataset", "add", "a", bucket.url(f"{name}/"), env=team.environment | KEYS
+        )
+
+    silent.touch()
+    with start_load("speech") as stuck:
+        try:
+            wait_until(asked.exists, "the worker asks the issuer")
+            with start_load("vision") as load:
+                has_loaded = within(10, lambda: load.poll() == 0)
+                load.kill()
+        finally:
+            stuck.kill()
+            silent.unlink()
+    with the_bug():
+        assert has_loaded
+
+
+@open_bug("an issuer's 429 counts as a store that has never answered, or as having no keys")
+@pytest.mark.parametrize("reader", ["program", "package"])
+def test_a_read_outlasts_a_busy_issuer(issuer, folder, reader):
+    eshuf = Eshuf(**as_container(issuer), PYTHONPATH=str(ROOT / "python"))
+    command = [eshuf.binary, "verify", folder]
+    if reader == "package":
+        pytest.importorskip("botocore")
+        command = [sys.executable, "-c", f"import eshuf; [*eshuf.open_folder({folder!r})]"]
+    subprocess.run(command, env=eshuf.environment, check=True)
+    issuer.failures = [(429, "Throttling")] * 8
+    with the_bug():
+        assert subprocess.run(command, env=eshuf.environment, timeout=PATIENCE_S).returncode == 0
+
+
+@open_bug("a profile with `login_session` is passed over, as if it named no identity")
+def test_a_login_profile_never_becomes_the_containers_role(issuer, folder, tmp_path):
+    profile = b"[profile me]\nlogin_session = arn:aws:iam::123456789012:user/me\n"
+    write_records(tmp_path / ".aws/config", [profile])
+    Eshuf(**as_container(issuer), AWS_PROFILE="me").attempt("verify", folder)
+    with the_bug():
+        assert not issuer.asked
+
+
+@open_bug("keys that are past their expiry are refused without asking the store")
+def test_an_instances_overdue_keys_are_tried(issuer, folder):
+    """During an outage of the issuer, instances serve such keys and the stores accept them."""
+    eshuf = Eshuf(**as_instance(issuer))
+    eshuf.run("verify", folder)
+    issuer.seconds = -600
+    with the_bug():
+        eshuf.run("verify", folder)
+
+
+@pytest.mark.large
+@open_bug("a request for a session token that gets no answer is reported like any other")
+def test_a_hop_limit_is_named_as_the_cause_of_missing_keys(issuer, folder, monkeypatch):
+    """A hop limit of 1 drops the answer to a container's PUT."""
+    eshuf, ended = Eshuf(**as_instance(issuer)), threading.Event()
+    eshuf.run("verify", folder)
+    monkeypatch.setattr(issuer.RequestHandlerClass, "do_PUT", lambda request: ended.wait())
+    try:
+        errors = eshuf.fail("verify", folder)
+    finally:
+        ended.set()
+    with the_bug():
+        assert "hop limit" in errors
