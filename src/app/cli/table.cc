@@ -28,6 +28,10 @@ std::string Printable(std::string text, std::string_view kept) {
            kept.find(c) == std::string_view::npos;
   };
   std::ranges::replace_if(text, steers, '?');
+  // Terminals also obey U+0080 to U+009F.
+  for (size_t at = text.find('\xc2'); at != std::string::npos; at = text.find('\xc2', at + 1)) {
+    if ((static_cast<unsigned char>(text[at + 1]) & 0xe0U) == 0x80) text.replace(at, 2, "?");
+  }
   return text;
 }
 

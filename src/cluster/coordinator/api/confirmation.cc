@@ -53,6 +53,7 @@ Task<json> Review(CoordinatorContext& coordinator, std::string name) {
               {"silent_workers", SilentWorkers(coordinator.fleet.membership, heard)}};
   for (const char* list : {"tokens", "shares", "datasets", "jobs"}) review[list] = json::array();
   for (const auto& [hash, token] : co_await catalog.teams.Tokens(name)) {
+    if (IsOfAnotherSecret(coordinator, token)) continue;
     review["tokens"].push_back(DescribeToken(hash, token));
   }
   for (const auto& [key, dataset] : *co_await catalog.all_datasets.Read()) {

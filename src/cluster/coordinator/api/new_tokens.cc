@@ -10,7 +10,15 @@ std::string TokenFrom(CoordinatorContext& coordinator, const ApiCall& call,
   return TeamToken(call.caller.token_hash + ':' + seed, coordinator.options.secret);
 }
 
+uint32_t SecretMark(const CoordinatorContext& coordinator) {
+  return coordinator.fleet.membership.folders().own().marks.secret();
+}
+
 }  // namespace
+
+bool IsOfAnotherSecret(const CoordinatorContext& coordinator, const pb::TokenRecord& token) {
+  return token.has_secret_mark() && token.secret_mark() != SecretMark(coordinator);
+}
 
 nlohmann::json DescribeToken(std::string_view hash, const pb::TokenRecord& token) {
   nlohmann::json json{{"token_id", TokenId(hash)},
@@ -27,6 +35,7 @@ NewToken MakeToken(CoordinatorContext& coordinator, const ApiCall& call, pb::Tok
   seed += IdText(coordinator.host.Random());
   const std::string hash = HashOfToken(TokenFrom(coordinator, call, seed));
   record.set_maker(call.caller.admin ? std::string(kAdminTeam) : call.caller.token_hash);
+  record.set_secret_mark(SecretMark(coordinator));
   record.set_created(coordinator.host.UnixSeconds());
   nlohmann::json answer = DescribeToken(hash, record);
   answer.update({{"team", record.team()}, {"token", seed}});

@@ -24,4 +24,7 @@ NewToken MakeToken(CoordinatorContext& coordinator, const ApiCall& call, pb::Tok
 // An answer is stored, so it has the token's seed in place of the token. This puts the token in.
 HttpResponse WithToken(CoordinatorContext& coordinator, const ApiCall& call, nlohmann::json answer);
 
+// A change of the secret has made such a token void.
+bool IsOfAnotherSecret(const CoordinatorContext& coordinator, const pb::TokenRecord& token);
+
 }  // namespace eshuf

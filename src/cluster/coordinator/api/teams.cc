@@ -192,6 +192,7 @@ Task<HttpResponse> AddToken(CoordinatorContext& coordinator, const ApiCall& call
   // No token outlasts the one that made it.
   if (const int64_t end = call.caller.expires;
       end != 0 && (token.expires() == 0 || token.expires() > end)) {
+    token.set_asked_expiry(token.expires());
     token.set_expires(end);
   }
   if (auto earlier = co_await EarlierAnswer(coordinator.catalog.meta, call))
@@ -216,7 +217,7 @@ Task<HttpResponse> ListTokens(CoordinatorContext& coordinator, const ApiCall& ca
     co_return JsonResponse({{"tokens", tokens}});
   }
   for (const auto& [hash, token] : co_await teams.Tokens(OwnTeam(call))) {
-    tokens.push_back(DescribeToken(hash, token));
+    if (!IsOfAnotherSecret(coordinator, token)) tokens.push_back(DescribeToken(hash, token));
   }
   co_return JsonResponse({{"tokens", tokens}});
 }
@@ -246,8 +247,8 @@ Task<HttpResponse> Revoke(CoordinatorContext& coordinator, const ApiCall& call) 
     made.resize(std::min(made.size(), kIdsInStoredAnswerMax));
     return WithAnswer(call, answer(made), coordinator.catalog.events.Note(event));
   };
-  const std::vector<std::string> made =
-      co_await coordinator.catalog.teams.Revoke(OwnTeam(call), call.arguments[1], keep, note);
+  const std::vector<std::string> made = co_await coordinator.catalog.teams.Revoke(
+      OwnTeam(call), call.arguments[1], keep, note, call.caller.expires);
   co_await SettleRevocations(coordinator);
   co_return JsonResponse(answer(made));
 }

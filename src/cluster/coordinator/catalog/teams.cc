@@ -105,11 +105,25 @@ std::string HashOfBond(std::string_view hash) {
   return HashOfToken(fmt::format("maker-of:{}", hash));
 }
 
-Task<> PartFromMaker(MetaStore& meta, const std::string& hash, const MetaTransaction& fence) {
+// It gets the expiry that was asked for, but no more time than its keeper has, whose token expires
+// at `keeper_expires`.
+pb::TokenRecord Parted(pb::TokenRecord token, int64_t keeper_expires = 0) {
+  token.set_maker(std::string(kAdminTeam));
+  if (!token.has_asked_expiry()) return token;
+  const auto or_never = [](int64_t time) { return time == 0 ? INT64_MAX : time; };
+  const int64_t end =
+      std::max(token.expires(), std::min(or_never(token.asked_expiry()), or_never(keeper_expires)));
+  token.set_expires(end == INT64_MAX ? 0 : end);
+  token.clear_asked_expiry();
+  return token;
+}
+
+Task<> PartFromMaker(MetaStore& meta, const std::string& hash, const MetaTransaction& fence,
+                     int64_t keeper_expires = 0) {
   const std::string key = keys::Of(keys::kTokens, hash);
   auto kept = co_await ReadRecord<pb::TokenRecord>(meta, key);
   if (!kept) co_return;
-  kept->record.set_maker(std::string(kAdminTeam));
+  kept->record = Parted(kept->record, keeper_expires);
   MetaTransaction keep{.conditions = fence.conditions,
                        .puts = {{key, Encode(kept->record)}, Revocation(HashOfBond(hash))}};
   keep.conditions.push_back({key, kept->revision});
@@ -267,7 +281,11 @@ Task<std::vector<std::pair<std::string, pb::TokenRecord>>> Teams::Tokens(std::st
   const TokenTable::Tokens all = table_.Unrevoked();
   std::vector<std::pair<std::string, pb::TokenRecord>> tokens;
   for (const auto& [hash, token] : all) {
-    if (token.team() == team && (!EndsWithMaker(token) || all.contains(token.maker()))) {
+    if (token.team() != team) continue;
+    // After a restore, only the workers' hashes may tell that it was kept past its maker.
+    if (EndsWithMaker(token) && table_.revoked().contains(HashOfBond(hash))) {
+      tokens.emplace_back(hash, Parted(token));
+    } else if (!EndsWithMaker(token) || all.contains(token.maker())) {
       tokens.emplace_back(hash, token);
     }
   }
@@ -276,7 +294,7 @@ Task<std::vector<std::pair<std::string, pb::TokenRecord>>> Teams::Tokens(std::st
 
 // Identify looks for a token's maker, so one write ends them all, also one being made just now.
 Task<std::vector<std::string>> Teams::Revoke(std::string team, std::string token_id, bool keep_made,
-                                             NoteFor note_for) {
+                                             NoteFor note_for, int64_t keeper_expires) {
   const auto tokens = co_await Tokens(team);
   const auto revoked =
       std::ranges::find(tokens, token_id, [](const auto& token) { return TokenId(token.first); });
@@ -295,7 +313,7 @@ Task<std::vector<std::string>> Teams::Revoke(std::string team, std::string token
     if (!keep_made) {
       (token.maker().empty() ? without_maker : ended).push_back(hash);
     } else {
-      co_await PartFromMaker(*meta_, hash, note);
+      co_await PartFromMaker(*meta_, hash, note, keeper_expires);
     }
   }
   const MetaTransaction fence{.conditions = note.conditions};

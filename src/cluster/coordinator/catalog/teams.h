@@ -69,10 +69,11 @@ class Teams {
 
   // Returns the ids of the tokens that were made with it. Those end at the same moment, unless
   // `keep_made`. Throws kNotFound unless the team has a token with this id.
-  // `note_for` is given those ids.
+  // `note_for` is given those ids. A kept token gains no time past `keeper_expires`, unless that
+  // is 0.
   using NoteFor = std::function<MetaTransaction(std::vector<std::string>)>;
   Task<std::vector<std::string>> Revoke(std::string team, std::string token_id, bool keep_made,
-                                        NoteFor note_for = {});
+                                        NoteFor note_for = {}, int64_t keeper_expires = 0);
 
   Task<> MarkRevoked(std::vector<std::string> hashes, MetaTransaction fence = {});
 
