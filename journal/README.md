@@ -170,8 +170,10 @@ To understand the design, read the first entry of each group, in this order.
 |---|---|
 | [encryption](encryption.md) | Among 1,000 workers a handshake matters as much as a byte. |
 | [encryption-review](encryption-review.md) | A review by another model changed three things, and found no way in. |
+| [going-back-in-time](going-back-in-time.md) | A revision cannot show a rollback for long, and a run's own last write can. Four of five hosts cannot rule out two old disks. |
 | [restore-opens-closed](restore-opens-closed.md) | No quorum of workers could tell a restore what had been withdrawn, so the administrator confirms each team. |
 | [ending-access](ending-access.md) | Three kinds of access came back after they were withdrawn. *Partly superseded by [restore-opens-closed](restore-opens-closed.md).* |
+| [clusters-apart](clusters-apart.md) | Each call names its cluster in its pass, and two restores of one backup draw different ids. |
 | [cluster-identity](cluster-identity.md) | Empty metadata may be new or lost, so a cluster draws its id only when it is used. |
 | [audit-and-health](audit-and-health.md) | A trail for each team and kind, and one answer to "is it healthy?". |
 | [cloud-roles](cloud-roles.md) | A root's profile needs nothing stored, and botocore checks the mocks that check the program. |

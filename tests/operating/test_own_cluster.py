@@ -5,6 +5,7 @@ import http.client
 import json
 import shutil
 import signal
+from copy import copy as clone
 
 import pytest
 from nodes import Nodes, assert_epoch, commit_epoch, etcd_call, voters
@@ -139,6 +140,85 @@ def test_a_worker_brings_no_removal_home_from_a_restored_copy(start, tmp_path):
     assert [one["job"] for one in ours.json("jobs")["jobs"]] == [job]
 
 
+def test_two_restores_of_one_backup_are_two_clusters(start, tmp_path):
+    first = start("first", 2)
+    job, backup = commit_epoch(first, first.folder), tmp_path / "backup.json"
+    first.run("backup", backup)
+    home, copy = (start(name, 1, secret=first.secret) for name in ("home", "copy"))
+    lend(first, home)
+    home.await_workers(2)
+    for cluster in home, copy:
+        cluster.run("restore", backup)
+    assert health(home)["cluster"] != health(copy)["cluster"]
+    wait_until(lambda: ids_in(home.folder / "n1") == [health(home)["cluster"]], "it has that id")
+    lend(home, copy)
+    wait_until(lambda: "another cluster" in str(health(copy)["problems"]), "the copy refuses it")
+    copy.run("rm", job)
+    lend(copy, home)
+    home.await_workers(2)
+    assert_epoch(home, job, tmp_path)
+
+
+def test_a_folder_without_an_id_joins_no_cluster_that_knows_none_of_its_data(start):
+    """As those of 0.5.0 are."""
+    ours = start("ours", 2)
+    theirs = start("theirs", 1, secret=ours.secret)
+    job = commit_epoch(ours, ours.folder)
+    theirs.run("team", "add", "first")
+    halt(ours, 1)
+    for file in ours.folder.glob("n1/worker-0/cluster-*"):
+        file.unlink()
+    (ours.folder / "n1").rename(theirs.folder / "n1")
+    before = files_in(theirs.folder / "n1/worker-0")
+    theirs.launch(1)
+    wait_until(lambda: "another cluster" in str(health(theirs)["problems"]), "it is refused")
+    assert files_in(theirs.folder / "n1/worker-0") == before
+    lend(theirs, ours)
+    ours.await_workers(2)
+    assert_epoch(ours, job, ours.folder)
+
+
+def test_a_host_that_has_gone_to_another_cluster_is_as_good_as_off(start, tmp_path):
+    ours = start("ours", 4, named=3)
+    commit_epoch(ours, ours.folder)
+    halt(ours, 2, 3)
+    ours.launch(3, "--listen", ours.host(3), "--drain-on-term=3600")
+    theirs = clone(ours)
+    theirs.hosts, theirs.folder = ours.hosts[2:], tmp_path
+    theirs.environment = ours.environment | {"ESHUF_URL": f"http://{ours.host(2)}:7400"}
+    theirs.launch(2)
+    log = ours.folder / "n3.log"
+    wait_until(lambda: "another --coordinators" in log.read_text(), "that host refuses the worker")
+    theirs.await_workers(1)
+    theirs.run("team", "add", "theirs")
+
+    names = [f"team-{number}" for number in range(12)]  # A command begins at any address.
+    for name in names:
+        ours.run("team", "add", name)
+    assert [team["name"] for team in theirs.json("team", "list")["teams"]] == ["theirs"]
+    for _ in names:
+        assert len(ours.json("team", "list")["teams"]) == len(names)
+
+    theirs.run("cluster", "stop")
+    for index in range(2):
+        ours.processes(index, "coordinators")[0].pause()
+    ours.running[3].terminate()
+    wait_until(lambda: "node_draining" in log.read_text() or ours.running[3].poll() == 0, "it acts")
+    assert "node_drained" not in log.read_text()
+    assert "cluster_stopping" not in log.read_text()
+
+
+def test_hosts_that_list_each_other_in_different_orders_found_a_cluster(start):
+    nodes = start("ours", 3, named=3)
+    halt(nodes, 0, 1, 2)
+    hosts = nodes.hosts
+    for index in range(3):
+        shutil.rmtree(nodes.folder / f"n{index}")
+        nodes.hosts = hosts[index + 1 :] + hosts[: index + 1]
+        nodes.launch(index)
+    nodes.run("team", "add", "first")
+
+
 def test_a_cluster_moves_to_another_host_and_back_by_one_backup(start, tmp_path):
     def move(old, new):
         shutil.rmtree(nodes.folder / f"n{old}/etcd-0")
@@ -196,7 +276,7 @@ def test_workers_outlast_a_metadata_host_that_has_gone_to_another_cluster(start)
     for index in range(2):
         ours.launch(index)
     log = ours.folder / "n0.log"
-    wait_until(lambda: "the folder of" in log.read_text(), "that host refuses the worker")
+    wait_until(lambda: "another cluster" in log.read_text(), "that host refuses the worker")
     assert "worker-0 exited" not in log.read_text()
     ours.await_workers(2)
     assert_epoch(ours, job, ours.folder)

@@ -36,3 +36,7 @@ whatever the disk holds, and the test takes one of them away in that time. These
 - *Keeping the old voter until the copy is whole.* This would do, but needs room for two copies on the very disks that lack it, a second peer address, and a promotion that first removes the old id.
 
 A third look, also without code, found that the last design has a gap too: four voters would need both copies to run, so it must pass through two. With `vote-empty` on the host that lost its disk, the test's cluster came back with its team, in one run of one.
+
+A fourth attempt built the second design. An empty member voted unasked if the survivors were half of the voters, had served since their start, and all other members were seen to be without a vote.
+The test passed, in one run of one. It was taken back for the reason given above: a member with an empty disk would vote before it had caught up. The history has the code.
+No write is at stake in this bug. A member drops its data only after both others have committed its removal, and every later write needs both, so the survivor has all, and `vote-empty` loses none.

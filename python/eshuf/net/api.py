@@ -124,9 +124,11 @@ class Api:
         body: bytes | None,
         patience: Patience,
     ) -> bytes:
-        token = {"Authorization": f"Bearer {self._token}"}
+        # With the URLs, a coordinator can tell that the request is meant for another cluster.
+        urls = ",".join(dict.fromkeys([url, *self._urls]))
+        caller = {"Authorization": f"Bearer {self._token}", "Eshuf-Urls": urls}
         try:
-            answer = request(url + path, timeout, headers | token, body, method)
+            answer = request(url + path, timeout, headers | caller, body, method)
         except UnavailableError:
             self._silent_until[url] = time.monotonic() + _SILENT_SECONDS
             raise

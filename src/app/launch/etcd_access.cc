@@ -6,6 +6,7 @@
 
 #include <set>
 
+#include "cluster/coordinator/meta/etcd_names.h"
 #include "runtime/base/crypto.h"
 #include "runtime/io/address.h"
 
@@ -117,6 +118,6 @@ EtcdAccess::EtcdAccess(Host& host, std::string_view secret,
       network(MakeTlsNetwork(
           host.network(), {.ca_pem = credentials.authority_pem, .identity = credentials.identity})),
       http(host, network.get()),
-      gateway(host, http, EtcdUrls(member_bases, kEtcdClientPort)) {}
+      gateway(host, http, EtcdUrls(member_bases, kEtcdClientPort), HostListOf(member_bases)) {}
 
 }  // namespace eshuf

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <utility>
 
@@ -15,11 +16,9 @@ namespace {
 
 using nlohmann::json;
 
-// etcd's flags keep commas and equal signs for themselves.
-constexpr char kBeforeList = '@';
-constexpr char kBetweenHosts = '+';
-
-Task<> RequireSameHostsAt(EtcdGateway& etcd, const Settings& settings, size_t member) {
+// Adds the list of hosts that the member has, if it is in a quorum of several.
+Task<> AskForHosts(EtcdGateway& etcd, const Settings& settings, size_t member,
+                   std::map<std::string, std::string>& base_by_list) {
   const std::string& base = settings.etcd[member];
   const std::string url = EtcdUrl(base, kEtcdClientPort);
   if (std::cmp_equal(member, settings.named_host)) co_return;
@@ -27,12 +26,7 @@ Task<> RequireSameHostsAt(EtcdGateway& etcd, const Settings& settings, size_t me
       co_await Try(etcd.Ask(url, "cluster/member/list", json::object(), kEtcdProbeTimeout));
   if (!listed.ok() || listed.value()["members"].size() < 2) co_return;
   const std::string theirs = HostListOfMember(listed.value()["members"], base);
-  if (theirs.empty() || theirs == HostListOf(settings.etcd)) co_return;
-  if (!co_await EtcdMemberVotes(etcd, url)) co_return;
-  throw Error(ErrorKind::kConflict,
-              "--coordinators is {} here, but the cluster at {} has {}, which cannot change. To "
-              "move to other metadata hosts, restore a backup onto them",
-              fmt::join(settings.etcd, ","), base, theirs);
+  if (!theirs.empty() && co_await EtcdMemberVotes(etcd, url)) base_by_list[theirs] = base;
 }
 
 Task<> RemoveUnlistedMember(Host& host, EtcdGateway& etcd, const std::vector<std::string>& bases) {
@@ -53,30 +47,22 @@ Task<> RemoveUnlistedMember(Host& host, EtcdGateway& etcd, const std::vector<std
 
 }  // namespace
 
-std::string HostListOf(std::vector<std::string> bases) {
-  std::ranges::sort(bases);
-  return fmt::to_string(fmt::join(bases, ","));
-}
-
-std::string EtcdMemberName(const std::string& peer_url, const std::vector<std::string>& bases) {
-  std::string list = HostListOf(bases);
-  std::ranges::replace(list, ',', kBetweenHosts);
-  return peer_url.substr(peer_url.rfind('/') + 1) + kBeforeList + list;
-}
-
 std::string HostListOfMember(const json& members, const std::string& base) {
   const auto member = std::ranges::find(members, EtcdUrl(base, kEtcdPeerPort), PeerUrlOf);
-  const std::string name = member == members.end() ? "" : member->value("name", "");
-  const size_t mark = name.find(kBeforeList);
-  std::string list = mark == std::string::npos ? "" : name.substr(mark + 1);
-  std::ranges::replace(list, kBetweenHosts, ',');
-  return list;
+  return member == members.end() ? "" : HostListInName(member->value("name", ""));
 }
 
 Task<> RequireSameHosts(Host& host, EtcdAccess& etcd, const Settings& settings) {
+  std::map<std::string, std::string> base_by_list;
   co_await ForEach(host, settings.etcd.size(), settings.etcd.size(), [&](size_t member) {
-    return RequireSameHostsAt(etcd.gateway, settings, member);
+    return AskForHosts(etcd.gateway, settings, member, base_by_list);
   });
+  if (base_by_list.empty() || base_by_list.contains(HostListOf(settings.etcd))) co_return;
+  const auto& [theirs, base] = *base_by_list.begin();
+  throw Error(ErrorKind::kConflict,
+              "--coordinators is {} here, but the cluster at {} has {}, which cannot change. To "
+              "move to other metadata hosts, restore a backup onto them",
+              fmt::join(settings.etcd, ","), base, theirs);
 }
 
 Task<> KeepRemovingUnlistedMembers(Host& host, EtcdGateway& etcd, std::vector<std::string> bases) {

@@ -10,21 +10,18 @@
 
 #include "app/launch/etcd_access.h"
 #include "app/launch/settings.h"
+#include "cluster/coordinator/meta/etcd_names.h"
 #include "runtime/base/task.h"
 #include "runtime/io/host.h"
 
 namespace eshuf {
 
-// The result does not depend on the order of the hosts.
-std::string HostListOf(std::vector<std::string> bases);
-
-std::string EtcdMemberName(const std::string& peer_url, const std::vector<std::string>& bases);
-
-// That of the host `base`, given the members as etcd lists them. It is empty if the member is not
-// listed, has not started yet, or was started by 0.5.0 or earlier.
+// The HostListOf the host `base`, given the members as etcd lists them. It is empty if the member
+// is not listed, has not started yet, or was started by 0.5.0 or earlier.
 std::string HostListOfMember(const nlohmann::json& members, const std::string& base);
 
-// Throws kConflict if a quorum of several hosts runs with another list than `settings` has.
+// Throws kConflict if a quorum of several hosts runs with another list than `settings` has, and
+// none with that list.
 Task<> RequireSameHosts(Host& host, EtcdAccess& etcd, const Settings& settings);
 
 // Removes the members that are not among `bases`, which 0.5.0 and earlier let in, until cancelled.

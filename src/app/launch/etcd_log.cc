@@ -74,12 +74,15 @@ std::optional<LogEnd> ReadEtcdLogEnd(const fs::path& data_folder) {
   return end;
 }
 
+int64_t UnixSecondsOf(fs::file_time_type time) {
+  const auto since_1970 = std::chrono::file_clock::to_sys(time).time_since_epoch();
+  return std::chrono::floor<std::chrono::seconds>(since_1970).count();
+}
+
 int64_t ReadEtcdLogTime(const fs::path& data_folder) {
   int64_t latest = 0;
   for (const fs::path& path : LogFilesIn(data_folder)) {
-    const auto written = std::chrono::file_clock::to_sys(fs::last_write_time(path));
-    latest = std::max<int64_t>(
-        latest, std::chrono::floor<std::chrono::seconds>(written).time_since_epoch().count());
+    latest = std::max(latest, UnixSecondsOf(fs::last_write_time(path)));
   }
   return latest;
 }

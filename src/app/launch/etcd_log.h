@@ -20,6 +20,8 @@ struct LogEnd {
 // No value if etcd's data folder holds no log. A damaged log ends where the damage begins.
 std::optional<LogEnd> ReadEtcdLogEnd(const std::filesystem::path& data_folder);
 
+int64_t UnixSecondsOf(std::filesystem::file_time_type time);
+
 // When the log was last written, in Unix seconds. 0 if there is none.
 int64_t ReadEtcdLogTime(const std::filesystem::path& data_folder);
 

@@ -16,9 +16,13 @@
 #include "app/launch/etcd_voters.h"
 #include "app/launch/forced_start.h"
 #include "app/launch/own_name.h"
+#include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/http/gatekeeper.h"
 #include "cluster/coordinator/meta/etcd_damage.h"
 #include "cluster/coordinator/meta/etcd_timing.h"
 #include "cluster/coordinator/meta/meta_store.h"
+#include "cluster/store/milestone.h"
+#include "runtime/base/base64.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/task_group.h"
 #include "runtime/io/real_host.h"
@@ -47,16 +51,26 @@ constexpr uint64_t kFreeBytesToRejoin = 32'000'000;
 constexpr const char* kFruitlessFile = "fruitless-starts";
 constexpr size_t kFruitlessStartsMax = 3;
 
+constexpr std::string_view kOfAnotherCluster = "the data of another cluster";
+
+// Where the rules tell members apart by their order, it is the same on all hosts.
+Settings WithSortedMembers(Settings settings) {
+  std::ranges::sort(settings.etcd);
+  return settings;
+}
+
 class EtcdMember {
  public:
+  // `settings` has sorted members, of which this one has the base `base`.
   EtcdMember(Host& host, const Settings& settings, EtcdProgram program, std::string_view secret,
-             uint32_t index, fs::path folder)
+             const std::string& base, fs::path folder, const LaunchFolder& home)
       : host_(&host),
         settings_(&settings),
         program_(std::move(program)),
         secret_(secret),
-        self_(index),
-        base_(settings.etcd.at(index)),
+        self_(std::ranges::find(settings.etcd, base) - settings.etcd.begin()),
+        base_(base),
+        home_(&home),
         folder_(std::move(folder)),
         disk_(OpenRealDisk(folder_)),
         etcd_(host, secret, settings.etcd),
@@ -65,6 +79,8 @@ class EtcdMember {
     members_[self_] = {.state = MemberState::kWaiting,
                        .cluster = ReadEtcdCluster(folder_ / "data"),
                        .log = ReadEtcdLogEnd(folder_ / "data")};
+    RemoveOutdatedWord();
+    ReadMilestones();
   }
 
   Task<std::vector<std::string>> Prepare() {
@@ -92,11 +108,35 @@ class EtcdMember {
 
  private:
   Task<> Answer(HttpReply& reply) {
-    return reply.Send({.status = 503, .body = WaitingReply(members_[self_], *settings_).dump()});
+    return reply.Send(
+        {.status = 503, .body = WaitingReply(members_[self_], *settings_, milestones_).dump()});
   }
 
   void Say(std::string_view event, std::string_view detail) {
     if (std::exchange(last_said_, detail) != detail) host_->WriteLog(event, detail);
+  }
+
+  // The file may have been made beside a running member, which has since been in a quorum.
+  void RemoveOutdatedWord() {
+    std::error_code missing;
+    const fs::file_time_type made = fs::last_write_time(folder_ / kResumeAnywayFile, missing);
+    if (!missing && UnixSecondsOf(made) < ReadEtcdLogTime(folder_ / "data")) {
+      disk_->Remove(kResumeAnywayFile);
+    }
+  }
+
+  // A coordinator's folder may be missing or have failed, and the others know as much.
+  void ReadMilestones() {
+    milestones_.clear();
+    for (const ProcessId process : settings_->Processes()) {
+      if (process.role != Role::kCoordinator) continue;
+      std::error_code failure;
+      for (fs::directory_iterator file(home_->DataOf(process), failure);
+           file != fs::directory_iterator(); file.increment(failure)) {
+        const std::string name = file->path().filename();
+        if (MilestoneIn(name)) milestones_.insert(name);
+      }
+    }
   }
 
   Task<EtcdStart> AwaitStart() {
@@ -109,6 +149,7 @@ class EtcdMember {
       MemberView& self = members_[self_];
       self.may_vote_empty = !self.log && fs::exists(folder_ / kVoteEmptyFile);
       self.may_resume_anyway = fs::exists(folder_ / kResumeAnywayFile);
+      ReadMilestones();
       const size_t away_before = Away();
       co_await survey_.Update();
       self.founding = FoundingOf(members_, self_, host_->Random() | 1);
@@ -183,13 +224,16 @@ class EtcdMember {
   [[nodiscard]] std::vector<std::string> RunningPeers() const {
     std::vector<std::string> bases;
     for (size_t member = 0; member < members_.size(); ++member) {
-      if (members_[member].state > MemberState::kWaiting) bases.push_back(settings_->etcd[member]);
+      if (members_[member].state > MemberState::kWaiting && !members_[member].other_hosts) {
+        bases.push_back(settings_->etcd[member]);
+      }
     }
     return bases;
   }
 
   // This and the next two return the peer URLs of the cluster that the member is about to run in.
   Task<std::vector<std::string>> Enter(EtcdStart start) {
+    marks_.clear();
     const EtcdVersions running = co_await AskEtcdVersions(*host_, etcd_, RunningPeers());
     if (start == EtcdStart::kRejoin && running.cluster == EtcdVersion{}) {
       throw Error(ErrorKind::kUnavailable, "no member has told the cluster's version of etcd");
@@ -205,12 +249,21 @@ class EtcdMember {
       NoteStart();
       co_return EtcdUrls(settings_->etcd, kEtcdPeerPort);
     }
-    if (MayLoseWrites(start, members_)) {
-      co_await AnnounceForcedStart(*host_, *settings_, secret_, members_, start_id_);
+    const bool is_forced = MayLoseWrites(start, members_);
+    if (is_forced) {
+      if (start_id_ == 0) start_id_ = NewGeneration(*host_);
+      co_await AnnounceForcedStart(*host_, *settings_, secret_, members_, self_, start_id_);
     }
-    if (start == EtcdStart::kVoteEmpty) co_return co_await VoteEmpty();
+    if (start != EtcdStart::kFound) {
+      marks_ = survey_.Milestones();
+      marks_.insert(milestones_.begin(), milestones_.end());
+      if (is_forced) marks_.insert(TextOfForcedStart(start_id_));
+      // No coordinator then still trusts what it has found before this member stopped.
+      co_await host_->Sleep(std::max<Duration>(began_ + kTrustFor - host_->Now(), 0s));
+    }
+    if (start == EtcdStart::kVoteEmpty) co_return co_await VoteEmpty(is_forced);
     // A log here is of a founding that came to nothing, or is damaged near its start.
-    if (start == EtcdStart::kFound) SetDataAside();
+    if (start == EtcdStart::kFound) SetDataAside(kOfAnotherCluster);
     NoteStart();
     Say(start == EtcdStart::kFound ? "etcd_founding" : "etcd_resuming", "no peer has a quorum");
     // Peers that started along with this member get to see it waiting, and start with it.
@@ -227,11 +280,11 @@ class EtcdMember {
     }
     // Every quorum has two, and one member would only agree with itself.
     if (urls.size() < 2) throw Error(ErrorKind::kUnavailable, "only one of the quorum answers");
-    EtcdGateway others(*host_, etcd_.http, std::move(urls));
+    EtcdGateway others(*host_, etcd_.http, std::move(urls), HostListOf(settings_->etcd));
     co_return co_await EtcdMembersAgree(others);
   }
 
-  Task<std::vector<std::string>> VoteEmpty() {
+  Task<std::vector<std::string>> VoteEmpty(bool is_forced) {
     const auto survivor = std::ranges::find_if(members_, [](const MemberView& member) {
       return member.state == MemberState::kLeaderless && !member.learner;
     });
@@ -241,7 +294,8 @@ class EtcdMember {
       disk_->Remove(kVoteEmptyFile);
       throw Error(ErrorKind::kConflict, "this member had been removed, so it has no vote to give");
     }
-    Say("etcd_voting_empty", "as told; whatever no surviving member holds is lost");
+    Say("etcd_voting_empty", is_forced ? "as told; whatever no surviving member holds is lost"
+                                       : "since the surviving members hold every write");
     co_return urls;
   }
 
@@ -255,6 +309,7 @@ class EtcdMember {
       co_await AdoptQuota(guide);
     }
     json listed = co_await Call(guide, "list", json::object());
+    const bool may_be_newer = co_await HasLostWritesSince(guide, listed["members"]);
     for (const json& member : listed["members"]) {
       if (PeerUrlOf(member) == own_url) co_await RequireOwnPlace(member.at("ID"));
       if (PeerUrlOf(member) == own_url || OverstaysAsLearner(member)) {
@@ -264,12 +319,36 @@ class EtcdMember {
     const json learner{{"peerURLs", json::array({own_url})}, {"isLearner", true}};
     json added = co_await Call(guide, "add", learner);
     // Only now is it certain that the cluster no longer counts on this disk.
-    if (members_[self_].cluster != members_[followed].cluster) SetDataAside();
+    if (members_[self_].cluster != members_[followed].cluster) SetDataAside(kOfAnotherCluster);
+    if (may_be_newer) SetDataAside("data that may be newer than the cluster's");
     DropData();
     // etcd asks any one peer for its id. This brings all that answer up to date first.
     co_await survey_.Update();
     Say("etcd_rejoining", "as a learner, since the others have a quorum");
     co_return PeerUrlsOf(added["members"]);
+  }
+
+  // Whether the quorum was forced to start, or found rolled back, since this disk was last written.
+  // Otherwise it has all that was committed here. A forced start is first only in a member's name.
+  Task<bool> HasLostWritesSince(std::string guide, json members) {
+    std::vector<uint64_t> losses;
+    for (const json& member : members) {
+      for (const std::string& mark : MarksInName(member.value("name", ""))) {
+        losses.push_back(ForcedStartIn(mark).value_or(0));
+      }
+    }
+    const KeyRange all = KeyRange::Under(keys::Of(keys::kLosses));
+    json range{{"key", Base64(all.begin)}, {"range_end", Base64(all.end)}};
+    json found = co_await etcd_.gateway.Ask(guide, "kv/range", std::move(range), kEtcdCallTimeout);
+    for (const json& entry : found["kvs"]) {
+      losses.push_back(StoredId(FromBase64(entry.value("key", ""))));
+    }
+    // A time that is far ahead is wrong, and would have every restart keep a copy.
+    const int64_t written = ReadEtcdLogTime(folder_ / "data");
+    const int64_t latest = host_->UnixSeconds() + (kRestartMax / 1s);
+    co_return std::ranges::any_of(losses, [&](uint64_t loss) {
+      return UnixSecondsOfGeneration(loss) > written && UnixSecondsOfGeneration(loss) <= latest;
+    });
   }
 
   // If this disk did not join under the listed id, then either it is an old one, or this host has
@@ -323,12 +402,12 @@ class EtcdMember {
     return etcd_.gateway.Ask(guide, "cluster/member/" + verb, std::move(request), kCallTimeout);
   }
 
-  void SetDataAside() {
+  void SetDataAside(std::string_view what) {
     if (disk_->List("data").empty()) return;
     const std::string name = fmt::format("former-{:016x}", host_->Random());
     disk_->Rename("data", name);
     disk_->SyncFolder("");
-    host_->Log("etcd_set_aside", "{} holds the data of another cluster", (folder_ / name).string());
+    host_->Log("etcd_set_aside", "{} holds {}", (folder_ / name).string(), what);
   }
 
   void DropData() {
@@ -354,11 +433,12 @@ class EtcdMember {
 
   // etcd ignores `state` and `peer_urls` if it finds a log on its disk.
   std::vector<std::string> Arguments(std::string_view state, std::vector<std::string> peer_urls) {
+    const std::string peer_url = EtcdUrl(base_, kEtcdPeerPort);
     const auto name_of = [&](const std::string& url) {
-      return EtcdMemberName(url, settings_->etcd);
+      return EtcdMemberName(url, settings_->etcd,
+                            url == peer_url ? marks_ : std::set<std::string>());
     };
     for (std::string& url : peer_urls) url = fmt::format("{}={}", name_of(url), url);
-    const std::string peer_url = EtcdUrl(base_, kEtcdPeerPort);
     const std::string listen_base = settings_->ListenAddress(base_);
     std::vector<std::string> arguments{
         "--name=" + name_of(peer_url), "--data-dir=" + (folder_ / "data").string(),
@@ -405,13 +485,17 @@ class EtcdMember {
   std::string secret_;
   size_t self_;
   std::string base_;
+  const LaunchFolder* home_;
   fs::path folder_;
   std::unique_ptr<Disk> disk_;
   EtcdAccess etcd_;
   std::vector<MemberView> members_;
   EtcdSurvey survey_;
   std::map<std::string, Instant> learners_;
-  uint64_t start_id_ = host_->Random();
+  Instant began_ = host_->Now();
+  uint64_t start_id_ = 0;
+  std::set<std::string> milestones_;  // In the folders of this host's coordinators.
+  std::set<std::string> marks_;       // Of the start that is chosen.
   bool held_back_ = false;
   std::string last_said_;
 };
@@ -420,8 +504,10 @@ class EtcdMember {
 
 Task<std::vector<std::string>> PrepareEtcdMember(Host& host, const Settings& settings,
                                                  EtcdProgram program, std::string secret,
-                                                 uint32_t index, fs::path folder) {
-  EtcdMember member(host, settings, std::move(program), secret, index, std::move(folder));
+                                                 uint32_t index, const LaunchFolder& folder) {
+  const Settings sorted = WithSortedMembers(settings);
+  EtcdMember member(host, sorted, std::move(program), secret, settings.etcd.at(index),
+                    folder.DataOf({Role::kEtcd, index}), folder);
   co_return co_await member.Prepare();
 }
 

@@ -3,14 +3,13 @@
 // The member's folder is part of the stored format. `etcd-N/data/` is etcd's data folder, and
 // `etcd-N/version` holds the version of the etcd that last ran on it, such as `3.4.23`. That file
 // and the PEM files beside it are written again at a start if they are missing. Only `cluster up`
-// has `key.pem` among them. A member's name is its peer address, `@`, and all members' bases,
-// sorted and joined by `+`. `fruitless-starts` has a line `TERM INDEX`, the end of etcd's log, for
+// has `key.pem` among them. cluster/coordinator/meta/etcd_names.h has a member's name.
+// `fruitless-starts` has a line `TERM INDEX`, the end of etcd's log, for
 // each start in a row that found it there. `stalled` says that etcd was stopped because it never
-// served, and `former-*` holds the data of another cluster.
+// served, and `former-*` holds data that was set aside.
 #pragma once
 
 #include <cstdint>
-#include <filesystem>
 #include <string>
 #include <vector>
 
@@ -26,6 +25,6 @@ namespace eshuf {
 // and begun again.
 Task<std::vector<std::string>> PrepareEtcdMember(Host& host, const Settings& settings,
                                                  EtcdProgram program, std::string secret,
-                                                 uint32_t index, std::filesystem::path folder);
+                                                 uint32_t index, const LaunchFolder& folder);
 
 }  // namespace eshuf

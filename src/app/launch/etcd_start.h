@@ -2,7 +2,8 @@
 //
 // Raft trusts a member to remember its votes and its log, and nothing on a disk shows that it is
 // the latest one. So a member's own disk is used only where there is no quorum to copy from,
-// and only once so many members answer that one old disk among them can hide no committed write.
+// and only once so many members answer that the old or empty disks that the cluster must survive,
+// one of three or two of five, can hide no committed write.
 //
 // Each founding makes a cluster with an id of its own. A member gives up its disk only for a quorum
 // of the same cluster, or of one into which an operator has restored a backup since.
@@ -28,6 +29,8 @@ struct MemberView {
   MemberState state = MemberState::kAway;
   uint64_t cluster = 0;      // The cluster id in the member's log, or 0 if unknown.
   bool learner = false;      // The member runs, and some member lists it without a vote.
+  bool voteless = false;     // Some member runs, and none lists this one as a voter.
+  bool has_served = false;   // The member runs, and has been in a quorum since it started.
   bool other_hosts = false;  // The member was started with another list of hosts.
   bool restored = false;     // The member's quorum has restored a backup since our last write.
 
@@ -67,7 +70,7 @@ bool MayFollow(const MemberView& other, const MemberView& self);
 // For `members[self]`, which is waiting. `steady_for` is how long as many members have been away.
 EtcdStart ChooseEtcdStart(std::span<const MemberView> members, size_t self, Duration steady_for);
 
-// Whether only an operator's word allows this start.
+// Whether only an operator's word allows this start of a member.
 bool MayLoseWrites(EtcdStart start, std::span<const MemberView> members);
 
 }  // namespace eshuf

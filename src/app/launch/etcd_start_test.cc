@@ -67,14 +67,33 @@ TEST(EtcdStart, BareMajorityResumesOnlyWhenToldTo) {
   EXPECT_EQ(Choose({told, kAway, kAway}, 1h), kWait);
 }
 
-TEST(EtcdStart, FourOfFiveResumeAfterAWhileWithTheLongestLogAmongThree) {
-  const std::vector members{WithLog(1), WithLog(1), WithLog(1), WithLog(9), kAway};
-  std::vector<EtcdStart> choices;
-  for (size_t self = 0; self < 4; ++self) {
-    EXPECT_EQ(ChooseEtcdStart(members, self, {}), kWait);
-    choices.push_back(ChooseEtcdStart(members, self, kQuorumWait));
+// The fifth and two old disks may have been the majority that had the latest writes.
+TEST(EtcdStart, FourOfFiveWaitForTheFifthAndThenStartWithTheLongestLogAmongThree) {
+  std::vector members{WithLog(1), WithLog(1), WithLog(1), WithLog(1), kAway};
+  for (const MemberView& fourth : {kBlank, kLeaderless, WithLog(1)}) {
+    members[3] = fourth;
+    EXPECT_EQ(Choose(members, 1h), kWait);
   }
-  EXPECT_EQ(choices, (std::vector{kResume, kResume, kWait, kResume}));
+  members[4] = WithLog(9);
+  std::vector<EtcdStart> choices;
+  for (size_t self = 0; self < 5; ++self) choices.push_back(ChooseEtcdStart(members, self, {}));
+  EXPECT_EQ(choices, (std::vector{kResume, kResume, kWait, kWait, kResume}));
+}
+
+TEST(EtcdStart, EmptyMemberVotesUnaskedWhereEveryWriteNeededASurvivor) {
+  const MemberView survivor{.state = MemberState::kLeaderless, .has_served = true};
+  const MemberView rejoining{.state = MemberState::kWaiting, .voteless = true};
+  for (const std::vector<MemberView>& members :
+       {std::vector{kBlank, survivor, rejoining},
+        std::vector{kBlank, kBlank, survivor, survivor, rejoining}}) {
+    EXPECT_EQ(Choose(members), kVoteEmpty);
+    EXPECT_FALSE(MayLoseWrites(kVoteEmpty, members));
+    EXPECT_NE(ChooseEtcdStart(members, members.size() - 1, 1h), kVoteEmpty);
+  }
+  EXPECT_EQ(Choose({kBlank, survivor, kBlank}, 1h), kWait);
+  EXPECT_EQ(Choose({kBlank, kLeaderless, rejoining}, 1h), kWait);
+  EXPECT_EQ(Choose({kBlank, survivor, {.voteless = true}}, 1h), kWait);
+  EXPECT_EQ(Choose({kBlank, kBlank, kBlank, survivor, rejoining}, 1h), kWait);
 }
 
 TEST(EtcdStart, EmptyMemberVotesOnlyWhenToldToAndThereIsNoOtherWay) {

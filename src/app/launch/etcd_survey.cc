@@ -36,10 +36,12 @@ uint64_t ClusterOf(const HttpResponse& response) {
 
 }  // namespace
 
-json WaitingReply(const MemberView& self, const Settings& settings) {
+json WaitingReply(const MemberView& self, const Settings& settings,
+                  const std::set<std::string>& milestones) {
   return {{"log_end", self.log ? json::array({self.log->term, self.log->index}) : json()},
           {"cluster", self.cluster},
           {"hosts", HostListOf(settings.etcd)},
+          {"milestones", milestones},
           {"founding", self.founding},
           {"may_vote_empty", self.may_vote_empty},
           {"about_to_vote", self.about_to_vote}};
@@ -48,13 +50,21 @@ json WaitingReply(const MemberView& self, const Settings& settings) {
 Task<> EtcdSurvey::Update() {
   last_failure_ = "all have answered";
   learner_urls_.clear();
+  voter_urls_.clear();
   co_await ForEach(*host_, members_.size(), members_.size(),
                    [this](size_t member) { return Probe(member); });
   for (size_t member = 0; member < members_.size(); ++member) {
+    const std::string url = EtcdUrl(settings_->etcd[member], kEtcdPeerPort);
     members_[member].learner =
-        members_[member].state == MemberState::kLeaderless &&
-        learner_urls_.contains(EtcdUrl(settings_->etcd[member], kEtcdPeerPort));
+        members_[member].state == MemberState::kLeaderless && learner_urls_.contains(url);
+    members_[member].voteless = !voter_urls_.empty() && !voter_urls_.contains(url);
   }
+}
+
+std::set<std::string> EtcdSurvey::Milestones() const {
+  std::set<std::string> all;
+  for (const auto& [member, its] : milestones_) all.insert(its.begin(), its.end());
+  return all;
 }
 
 Task<> EtcdSurvey::Probe(size_t member) {
@@ -65,16 +75,30 @@ Task<> EtcdSurvey::Probe(size_t member) {
 }
 
 Task<MemberView> EtcdSurvey::ViewOf(size_t member) {
+  // A member answers on this port only once it has been in a quorum. Only an empty one needs that.
+  const std::string client_url = EtcdUrl(settings_->etcd[member], kEtcdClientPort);
+  const HttpRequest version{.method = "GET", .path = "/version"};
+  const bool has_served =
+      !members_[self_].log && members_[member].state == MemberState::kLeaderless &&
+      !members_[member].learner &&
+      (co_await Try(etcd_->http.Send(client_url, version, kEtcdProbeTimeout))).ok();
   const HttpResponse response = co_await AskForMembers(member);
   const json reply = json::parse(response.body, nullptr, false);
   const std::string hosts = HostListOf(settings_->etcd);
-  if (reply.contains("log_end")) co_return WaitingView(reply, hosts);
+  if (reply.contains("log_end")) {
+    const MemberView view = WaitingView(reply, hosts);
+    if (!view.other_hosts) milestones_[member] = reply.value("milestones", std::set<std::string>());
+    co_return view;
+  }
   const json listed = reply.is_array() ? reply : json::array();
   for (const json& each : listed) {
-    if (each.value("isLearner", false)) learner_urls_.insert(PeerUrlOf(each));
+    (each.value("isLearner", false) ? learner_urls_ : voter_urls_).insert(PeerUrlOf(each));
   }
-  MemberView view{.state = MemberState::kLeaderless, .cluster = ClusterOf(response)};
-  const std::string client_url = EtcdUrl(settings_->etcd[member], kEtcdClientPort);
+  const std::string named = HostListOfMember(listed, settings_->etcd[member]);
+  MemberView view{.state = MemberState::kLeaderless,
+                  .cluster = ClusterOf(response),
+                  .has_served = has_served,
+                  .other_hosts = !named.empty() && named != hosts};
   if (co_await EtcdMemberVotes(etcd_->gateway, client_url)) {
     view.state = MemberState::kInQuorum;
     // The first list may be from while etcd replayed its log, and found one member after another.

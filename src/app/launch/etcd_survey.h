@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <set>
 #include <span>
@@ -15,7 +16,8 @@
 namespace eshuf {
 
 // What a waiting launcher answers on its peer port, where etcd would list its members.
-nlohmann::json WaitingReply(const MemberView& self, const Settings& settings);
+nlohmann::json WaitingReply(const MemberView& self, const Settings& settings,
+                            const std::set<std::string>& milestones);
 
 class EtcdSurvey {
  public:
@@ -34,6 +36,9 @@ class EtcdSurvey {
   Task<> Update();
   [[nodiscard]] const std::string& last_failure() const { return last_failure_; }
 
+  // Those that other launchers have found in their coordinators' folders, as text.
+  [[nodiscard]] std::set<std::string> Milestones() const;
+
   Task<HttpResponse> AskForMembers(size_t member);
 
  private:
@@ -47,7 +52,9 @@ class EtcdSurvey {
   std::span<MemberView> members_;
   size_t self_;
   std::filesystem::path folder_;
-  std::set<std::string> learner_urls_;  // As any running member lists them.
+  std::set<std::string> learner_urls_;  // As any running member lists them. So are the next.
+  std::set<std::string> voter_urls_;
+  std::map<size_t, std::set<std::string>> milestones_;  // By member.
   std::string last_failure_;
 };
 

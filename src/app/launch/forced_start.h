@@ -14,8 +14,8 @@
 namespace eshuf {
 
 // Throws kUnavailable unless one coordinator has noted it, and so has each whose host's member is
-// not away. Repeat it with the same `id`.
+// not away or a stranger. `members` are those of `settings`. Repeat it with the same `id`.
 Task<> AnnounceForcedStart(Host& host, const Settings& settings, std::string secret,
-                           std::span<const MemberView> members, uint64_t id);
+                           std::span<const MemberView> members, size_t self, uint64_t id);
 
 }  // namespace eshuf

@@ -15,6 +15,7 @@
 #include "app/launch/process_main.h"
 #include "app/launch/status.h"
 #include "cluster/store/blob_store.h"
+#include "cluster/store/folder_identity.h"
 #include "cluster/worker/notice.h"
 #include "runtime/base/bytes.h"
 #include "runtime/io/address.h"
@@ -222,8 +223,9 @@ class Node {
 
   // A process that got the signal too is restarted meanwhile.
   Task<> UntilDrained(Settings settings) {
-    RpcClient rpc(*host_, MakeClusterPass(secret_));
-    NoticeGiver notice(rpc, AsLeaving(*host_, *folder_, settings), options_->drain_seconds * 1s);
+    const LeavingNode node = AsLeaving(*host_, *folder_, settings);
+    RpcClient rpc(*host_, MakePassForHosts(secret_, node.coordinators));
+    NoticeGiver notice(rpc, node, options_->drain_seconds * 1s);
     co_await Race(*host_, UntilInterrupted(), notice.FollowHosts());
     if (LatestInterrupt() == SIGTERM) co_await Race(*host_, UntilSigint(*host_), notice.Give());
   }

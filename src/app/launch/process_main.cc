@@ -170,6 +170,7 @@ void RunWorkerProcess(Process& process, const LaunchFolder& folder) {
                         .host_marks = HostMarks(settings),
                         .folder = std::filesystem::canonical(process.data),
                         .secret = process.secret,
+                        .on_metadata_host = settings.named_host >= 0,
                         .memory_bytes = settings.memory_bytes,
                         .link_users = settings.workers,
                         .host_cores = CoresAllowed(),
@@ -198,6 +199,7 @@ void RunCoordinatorProcess(Process& process) {
   if (settings.forget_after_seconds != 0) options.forget_after = settings.forget_after_seconds * 1s;
   for (const std::string& each : settings.coordinators)
     options.all_addresses.push_back(AddressAt(each, kRpcPort));
+  options.all_api_addresses = settings.coordinators;
   const auto host = RealHost::Make({.log_name = process.name});
   const auto rpc = host->network().Listen(settings.ListenAddress(options.address));
   const auto http = WithTls(host->network().Listen(settings.ListenAddress(base)), settings);
@@ -216,13 +218,13 @@ void RunCoordinatorProcess(Process& process) {
   host->Run(tasks.JoinAny());
 }
 
-void RunEtcdProcess(Process& process) {
+void RunEtcdProcess(Process& process, const LaunchFolder& folder) {
   const EtcdProgram found = FindEtcdProgram();
   const std::string program = found.path;
   process.lock.Publish(AddressAt(process.settings.etcd.at(process.index), kEtcdClientPort));
   auto host = RealHost::Make({.log_name = process.name});
-  std::vector<std::string> arguments = host->Run(PrepareEtcdMember(
-      *host, process.settings, found, process.secret, process.index, process.data));
+  std::vector<std::string> arguments = host->Run(
+      PrepareEtcdMember(*host, process.settings, found, process.secret, process.index, folder));
   host.reset();
   arguments.insert(arguments.begin(), program);
   // etcd would take settings from ETCD_* variables, and send its peers' traffic to HTTPS_PROXY.
@@ -256,7 +258,7 @@ void RunProcess(const LaunchFolder& folder, ProcessId process, pid_t parent) {
   WatchLocalFiles();
   switch (process.role) {
     case Role::kEtcd:
-      return RunEtcdProcess(self);
+      return RunEtcdProcess(self, folder);
     case Role::kCoordinator:
       return RunCoordinatorProcess(self);
     case Role::kWorker:

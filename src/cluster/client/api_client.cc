@@ -1,6 +1,7 @@
 #include "cluster/client/api_client.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/join.hpp>
 #include <boost/algorithm/string/split.hpp>
 #include <nlohmann/json.hpp>
 #include <utility>
@@ -32,6 +33,12 @@ bool IsWorthRepeating(const HttpResponse& response) {
 bool IsPassedOver(const Result<HttpResponse>& answer, size_t addresses, size_t& distrusted) {
   distrusted = answer.Is(ErrorKind::kDenied) ? distrusted + 1 : 0;
   return answer.Is(ErrorKind::kUnavailable) || (distrusted > 0 && distrusted < addresses);
+}
+
+// With these, a coordinator can tell that the request is meant for another cluster.
+std::string UrlsFrom(std::vector<std::string> urls, size_t called) {
+  std::swap(urls.front(), urls[called]);
+  return boost::join(urls, ",");
 }
 
 }  // namespace
@@ -112,6 +119,7 @@ Task<HttpResponse> ApiClient::Repeat(HttpRequest request, Duration timeout, Pati
     if (id != 0) request.headers["eshuf-attempt"] = fmt::format("{:016x}/{}", id, tries);
     co_await FavourOneThatAnswers();
     const size_t asked = favourite_;
+    request.headers["eshuf-urls"] = UrlsFrom(options_.urls, asked);
     const Instant sent = host_->Now();
     Result<HttpResponse> answer = co_await Try(http_.Send(options_.urls[asked], request, timeout));
     const bool passed_over = IsPassedOver(answer, options_.urls.size(), distrusted);

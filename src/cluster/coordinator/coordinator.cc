@@ -6,6 +6,7 @@
 
 #include "cluster/coordinator/api/changes.h"
 #include "cluster/coordinator/api/cluster_identity.h"
+#include "cluster/coordinator/api/misdirected.h"
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/cleanup/chores.h"
 #include "cluster/coordinator/context/context.h"
@@ -13,6 +14,7 @@
 #include "cluster/coordinator/probes/reach.h"
 #include "cluster/coordinator/restore/forced_starts.h"
 #include "cluster/coordinator/restore/revocations.h"
+#include "cluster/coordinator/restore/rollbacks.h"
 #include "cluster/coordinator/room/keeper.h"
 #include "cluster/coordinator/source/withdrawn_roots.h"
 #include "runtime/base/bytes.h"
@@ -47,16 +49,26 @@ Task<HttpResponse> Readiness(CoordinatorContext& coordinator, const Presence& pr
   co_return co_await Health(coordinator, call);
 }
 
-Task<> Respond(Router& router, const Board& board, ClusterIdentity& identity,
-               const HttpRequest& request, HttpReply& reply) {
+// What an answer needs beside the router.
+struct Answering {
+  CoordinatorContext& coordinator;
+  const Board& board;
+  ClusterIdentity& identity;
+  RollbackWatch& rollbacks;
+};
+
+Task<> Respond(const Answering& answering, const HttpRequest& request, HttpReply& reply) {
+  RefuseIfMisdirected(request, answering.coordinator.options.all_api_addresses);
   Router::Place place;
-  HttpResponse response = co_await router.Answer(request, place);
-  if (MayBeFirstUse(request) && response.status < 300) co_await identity.AfterChange();
+  HttpResponse response = co_await answering.coordinator.router.Answer(request, place);
+  if (MayBeFirstUse(request) && response.status < 300) co_await answering.identity.AfterChange();
+  if (IsWithdrawal(request) && response.status < 300)
+    co_await answering.rollbacks.AfterWithdrawal();
   // So that a client that knows only this coordinator can outlive it.
   if (response.status == 200 && request.path.starts_with("/v1/")) {
     response.headers[kProtocolHeader] = std::to_string(kProtocolVersion);
     std::string& addresses = response.headers["eshuf-coordinators"];
-    for (const auto& [run, record] : board.coordinators()) {
+    for (const auto& [run, record] : answering.board.coordinators()) {
       addresses += (addresses.empty() ? "" : ",") + record->api_address();
     }
   }
@@ -64,12 +76,9 @@ Task<> Respond(Router& router, const Board& board, ClusterIdentity& identity,
 }
 
 // Tasks start in order, so by the time this one does, all routes and handlers have been added.
-Task<> Listen(CoordinatorContext& coordinator, const Board& board, ClusterIdentity& identity,
-              Listener& rpc_listener, Listener& http_listener) {
-  Router& router = coordinator.router;
-  const auto respond = [&router, &board, &identity](const HttpRequest& request, HttpReply& reply) {
-    return Respond(router, board, identity, request, reply);
-  };
+Task<> Listen(const Answering& answering, Listener& rpc_listener, Listener& http_listener) {
+  CoordinatorContext& coordinator = answering.coordinator;
+  const auto respond = std::bind_front(Respond, std::cref(answering));
   return Race(coordinator.host, coordinator.server.Serve(rpc_listener),
               ServeHttp(coordinator.host, http_listener, respond, kHttpLimits));
 }
@@ -84,6 +93,8 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Disk& disk, Listener& rpc_lis
   // every step of a small job would begin with two round trips for a new one.
   rpc.set_spare_max(4096);
   RpcServer server(host, options.secret, 0, [&host] { return host.UnixSeconds(); });
+  FolderIdentity folder(host, disk, options.name, MarksOf(options.secret, options.all_addresses));
+  folder.KeepToOwnCluster(rpc, server, options.secret);
   Membership membership(host, server);
   Scheduler scheduler(host, membership);
   const Fleet fleet{host, rpc, membership, scheduler};
@@ -97,7 +108,8 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Disk& disk, Listener& rpc_lis
   RoomKeeper room(host, catalog, membership, options.copies);
   CoordinatorContext coordinator{host,   disk,       fleet,  catalog,  documents,         room,
                                  server, gatekeeper, router, counters, std::move(options)};
-  ClusterIdentity identity(coordinator);
+  ClusterIdentity identity(coordinator, folder);
+  RollbackWatch rollbacks(coordinator, folder);
   Board board(host, meta, membership);
   const HostAndPort api{SplitAddress(coordinator.options.address).host,
                         SplitAddress(http_listener.address()).port};
@@ -138,14 +150,16 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Disk& disk, Listener& rpc_lis
   services.Spawn(KeepMirror(coordinator));
   services.Spawn(KeepExchangingRevocations(coordinator));
   services.Spawn(forced_starts.Run());
+  services.Spawn(rollbacks.Run());
   services.Spawn(ResolveOldRoots(coordinator));
   services.Spawn(ServePresentRoots(coordinator));
   services.Spawn(ServeLoadApi(coordinator));
   services.Spawn(ServeReadApi(coordinator, board));
   services.Spawn(RunJanitor(coordinator, board, presence));
+  const Answering answering{coordinator, board, identity, rollbacks};
   // Declared last, so that requests are cancelled before the services that they use.
   TaskGroup listening(host);
-  listening.Spawn(Listen(coordinator, board, identity, rpc_listener, http_listener));
+  listening.Spawn(Listen(answering, rpc_listener, http_listener));
   co_await Race(host, services.Join(), listening.Join());
 }
 

@@ -11,10 +11,12 @@ namespace {
 
 constexpr size_t kSignatureBytes = 16;
 
-// "JOB-EXPIRES-TOKEN_HASH-SIGNATURE", with "SHARE-" before the signature unless that is 0.
+// "JOB-EXPIRES-TOKEN_HASH-SHARE-GENERATION-SIGNATURE". The generation is left out if it is 0, and
+// then so is a share that is 0.
 std::string MakeTicket(std::string_view secret, const pb::Bearer& bearer, uint64_t expires) {
   std::string claim = fmt::format("{}-{}-{}-", bearer.job(), expires, bearer.token_hash());
-  if (bearer.share() != 0) claim += fmt::format("{}-", bearer.share());
+  if (bearer.share() != 0 || bearer.generation() != 0) claim += fmt::format("{}-", bearer.share());
+  if (bearer.generation() != 0) claim += fmt::format("{}-", bearer.generation());
   return claim + Hex(HmacSha256(secret, "eshuf-ticket-2:" + claim).substr(0, kSignatureBytes));
 }
 
@@ -40,9 +42,12 @@ pb::Bearer CheckTicket(std::string_view secret, std::string_view ticket, int64_t
   bearer.set_job(ParseWholeNumber(TakeField(rest)).value_or(0));
   const uint64_t expires = ParseWholeNumber(TakeField(rest)).value_or(0);
   bearer.set_token_hash(std::string(TakeField(rest)));
-  if (rest.find('-') != std::string_view::npos) {
-    bearer.set_share(ParseWholeNumber(TakeField(rest)).value_or(0));
-  }
+  const auto take_if_any = [&] {
+    return rest.find('-') == std::string_view::npos ? 0
+                                                    : ParseWholeNumber(TakeField(rest)).value_or(0);
+  };
+  bearer.set_share(take_if_any());
+  bearer.set_generation(take_if_any());
   if (!SecretsEqual(ticket, MakeTicket(secret, bearer, expires))) {
     throw Error(ErrorKind::kDenied, "this address was not signed by this cluster");
   }

@@ -12,6 +12,7 @@ TEST(Ticket, OpensOneJobOfOneClusterUntilItExpires) {
   bearer.set_job(77);
   bearer.set_token_hash("c0ffee");
   bearer.set_share(5);
+  bearer.set_generation(9);
   const std::string ticket = SignedFolder("secret", bearer, 1000).substr(kSignedPrefix.size());
   EXPECT_EQ(CheckTicket("secret", ticket, 1000).SerializeAsString(), bearer.SerializeAsString());
   EXPECT_EQ(ClaimedExpiry(ticket), 1000);

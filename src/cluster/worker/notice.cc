@@ -14,7 +14,8 @@ NoticeGiver::NoticeGiver(RpcClient& rpc, LeavingNode node, Duration limit)
       node_(std::move(node)),
       limit_(limit),
       state_(limit > 0s ? pb::NodeStatus::RUNNING : pb::NodeStatus::PLAIN),
-      calls_(node_.coordinators.size()) {}
+      calls_(node_.coordinators.size()),
+      refusing_(calls_.size()) {}
 
 Task<> NoticeGiver::FollowHosts() {
   return ForEach(*host_, calls_.size(), calls_.size(),
@@ -42,6 +43,9 @@ Task<> NoticeGiver::Call(size_t index, Duration timeout) {
   const Instant began = host_->Now();
   auto reply = co_await Try(rpc_->Ask<pb::NodeStatusReply>(coordinator, status, timeout));
   calls_[index] = {began, reply.ok() ? reply.value() : pb::NodeStatusReply(), reply.ok()};
+  // One coordinator alone may be the one that has gone to another cluster.
+  refusing_[index] = calls_[index].reply.refuses_folder();
+  if (refusing_[index] && std::ranges::count(refusing_, false) > 0) calls_[index].reply.Clear();
   if (calls_[index].reply.stop() != 0) {
     if (!ClusterStops()) host_->Log("cluster_stopping", "SIGTERM is a plain stop for ten minutes");
     plain_stop_until_ = std::max(plain_stop_until_, began + kPlainStopWithin);

@@ -56,6 +56,7 @@ class NoticeGiver {
   Duration limit_;
   pb::NodeStatus::State state_;
   std::vector<LastCall> calls_;  // To each coordinator.
+  std::vector<bool> refusing_;   // Whether each takes a folder of this node for a stranger's.
   Instant plain_stop_until_ = Instant::min();
   bool is_drained_ = node_.workers.empty();
   Signal replied_;

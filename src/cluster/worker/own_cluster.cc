@@ -1,11 +1,15 @@
 // Keeps a worker away from its folder until a coordinator has said that it is of their cluster.
+#include <optional>
 #include <set>
 #include <string>
 #include <utility>
 
 #include "cluster/protocol/limits.h"
+#include "cluster/store/blob_store.h"
 #include "cluster/store/folder_identity.h"
+#include "cluster/store/worker_identity.h"
 #include "cluster/worker/worker.h"
+#include "runtime/base/bytes.h"
 #include "runtime/base/task_group.h"
 #include "runtime/io/backoff.h"
 #include "runtime/net/http_server.h"
@@ -34,6 +38,16 @@ Task<> AskUntilAnswered(RpcClient& rpc, std::string address, pb::FolderClaim cla
   }
 }
 
+// A folder of 0.5.0 or earlier names no cluster, so its data must show whose it is.
+void AddData(Disk& disk, pb::FolderClaim& claim) {
+  const std::optional<WorkerId> worker = FindWorkerId(disk);
+  if (!worker) return;
+  claim.set_worker(*worker);
+  for (const std::string& name : disk.List(kBlobsFolder)) {
+    if (const auto owner = ParseWholeNumber(name, 16)) claim.add_owners(*owner);
+  }
+}
+
 // A probe must not take a worker that waits for one that hangs.
 Task<> AnswerMeanwhile(const HttpRequest& request, HttpReply& reply) {
   if (request.path == "/healthz") co_return co_await reply.Send({.body = "ok\n"});
@@ -43,14 +57,16 @@ Task<> AnswerMeanwhile(const HttpRequest& request, HttpReply& reply) {
 }  // namespace
 
 Task<> AwaitOwnCluster(Host& host, Disk& disk, Listener& http_listener, WorkerOptions options) {
-  const FolderIdentity folder(host, disk, options.name, pb::ClusterMarks());
-  if (folder.claim().cluster() == 0) co_return;
-  RpcClient rpc(host, MakeClusterPass(options.secret), options.address, 1);
+  pb::FolderClaim claim = ClaimOf(disk);
+  claim.set_process(options.name);
+  if (claim.cluster() == 0) AddData(disk, claim);
+  if (claim.cluster() == 0 && claim.owners().empty()) co_return;
+  RpcClient rpc(host, MakePassForHosts(options.secret, options.coordinators), options.address, 1);
   std::set<std::string> not_refusing(options.coordinators.begin(), options.coordinators.end());
   TaskGroup asking(host);
   asking.Spawn(ServeHttp(host, http_listener, AnswerMeanwhile, {.connections_max = kProbesMax}));
   for (const std::string& address : options.coordinators) {
-    asking.Spawn(AskUntilAnswered(rpc, address, folder.claim(), not_refusing));
+    asking.Spawn(AskUntilAnswered(rpc, address, claim, not_refusing));
   }
   co_await asking.JoinAny();
 }

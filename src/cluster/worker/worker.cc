@@ -130,7 +130,8 @@ Task<> RunWorker(Host& host, Disk& disk, Listener& rpc_listener, Listener& http_
   CoordinatorLink coordinators(rpc, options.coordinators);
   RpcServer server(host, options.secret, id, [&] { return coordinators.UnixSeconds(); });
   server.set_packer(rpc.packer());
-  coordinators.set_on_cluster(std::bind_front(&FolderIdentity::Learn, &folder));
+  folder.KeepToOwnCluster(rpc, server, options.secret);
+  coordinators.set_on_cluster([&folder](uint64_t cluster) { folder.Learn(cluster); });
   server.Handle(folder, &FolderIdentity::Adopt);
   EchoService echo{&host};
   server.Handle(echo, &EchoService::Answer);
@@ -174,6 +175,7 @@ Task<> RunWorker(Host& host, Disk& disk, Listener& rpc_listener, Listener& http_
     pb::Heartbeat heartbeat = Describe(worker, options, disk_silence);
     *heartbeat.mutable_claim() = folder.claim();
     heartbeat.mutable_claim()->set_is_new(folder_is_new);
+    heartbeat.mutable_claim()->set_on_metadata_host(options.on_metadata_host);
     heartbeat.set_folder_is_new(folder_is_new);
     return heartbeat;
   }));

@@ -21,6 +21,7 @@ struct WorkerOptions {
   std::string folder;                // The path of its disk, which is locked while it runs.
   std::string secret;
   std::vector<std::string> coordinators;  // The coordinators' RPC addresses.
+  bool on_metadata_host = false;
   uint64_t memory_bytes = 0;
   uint32_t link_users = 1;  // The workers on this host.
   uint32_t host_cores = 0;  // The cores that those workers share, if known.

@@ -66,7 +66,9 @@ std::optional<OpenedPass> PassKeys::Open(std::string_view identity) const {
   if (!AesSiv(sealing_key_, text, tag, false) || !claims.ParseFromString(text.substr(1))) {
     return std::nullopt;
   }
-  return OpenedPass{.pass = WithKeys(identity), .claims = claims};
+  OpenedPass opened{.pass = WithKeys(identity), .claims = claims};
+  if (claims.scope() == pb::Claims::CLUSTER) cluster_ = opened;
+  return opened;
 }
 
 pb::Pass PassKeys::WithKeys(std::string_view identity) const {
@@ -80,6 +82,12 @@ pb::Pass PassKeys::WithKeys(std::string_view identity) const {
 
 pb::Pass MakePass(std::string_view secret, const pb::Claims& claims) {
   return PassKeys(secret).Make(claims);
+}
+
+pb::Pass MakeClusterPass(std::string_view secret, const pb::ClusterName& cluster) {
+  pb::Claims claims = ClusterClaims();
+  *claims.mutable_cluster() = cluster;
+  return MakePass(secret, claims);
 }
 
 pb::Pass MakeClusterPass(std::string_view secret) { return MakePass(secret, ClusterClaims()); }

@@ -30,10 +30,16 @@ class PassKeys {
 
   std::string root_;
   std::string sealing_key_;
-  OpenedPass cluster_;  // Nearly every caller's, and opening it costs more than a handshake's MACs.
+
+  // The last pass of a cluster's process. It is nearly every caller's, and opening it costs more
+  // than a handshake's MACs.
+  mutable OpenedPass cluster_;
 };
 
 pb::Pass MakePass(std::string_view secret, const pb::Claims& claims);
+pb::Pass MakeClusterPass(std::string_view secret, const pb::ClusterName& cluster);
+
+// It names no cluster, so the processes of any with this secret take it.
 pb::Pass MakeClusterPass(std::string_view secret);
 
 }  // namespace eshuf

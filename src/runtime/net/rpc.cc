@@ -169,6 +169,7 @@ Task<> RpcServer::ServeCall(Channel& channel, const pb::Claims& claims) {
   if (handler == handlers_.end()) {
     throw Error(ErrorKind::kUnavailable, "this process does not know the request");
   }
+  if (claims.has_cluster() && check_cluster_) check_cluster_(claims.cluster(), handler->first);
   if (claims.has_bearer() && check_bearer_) co_await check_bearer_(claims.bearer());
   co_await AtPriority(*host_, PriorityOf(channel, claims),
                       handler->second({.channel = channel, .claims = claims}));

@@ -86,7 +86,7 @@ class RpcClient {
     told_.Spawn(AskAndForget(std::move(peer), std::move(request), timeout));
   }
 
-  // For a pass that is about to expire.
+  // For a pass that is about to expire, or names an outdated cluster.
   void set_pass(pb::Pass pass);
 
   // After a failed call. A peer that lost its power has closed none of its connections, and each
@@ -169,6 +169,11 @@ class RpcServer {
   using BearerCheck = std::function<Task<>(pb::Bearer)>;
   void set_bearer_check(BearerCheck check) { check_bearer_ = std::move(check); }
 
+  // Called before each call whose pass names a cluster, with the TypeIdOf its request. What it
+  // throws refuses the call.
+  using ClusterCheck = std::function<void(const pb::ClusterName&, uint32_t request)>;
+  void set_cluster_check(ClusterCheck check) { check_cluster_ = std::move(check); }
+
   // Serves until cancelled.
   Task<> Serve(Listener& listener);
 
@@ -206,6 +211,7 @@ class RpcServer {
   std::function<int64_t()> unix_seconds_;
   FramePacker* packer_ = nullptr;
   BearerCheck check_bearer_;
+  ClusterCheck check_cluster_;
   Instant next_refusal_log_;
   std::map<uint32_t, Handler> handlers_;
 };

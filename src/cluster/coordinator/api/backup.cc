@@ -18,6 +18,7 @@
 #include "cluster/coordinator/membership/worker_registry.h"
 #include "cluster/coordinator/restore/backup_timing.h"
 #include "cluster/coordinator/restore/former_workers.h"
+#include "cluster/coordinator/restore/generations.h"
 #include "cluster/coordinator/restore/removed_jobs.h"
 #include "cluster/coordinator/restore/revocations.h"
 #include "cluster/reader/fresh_answers.h"
@@ -187,6 +188,7 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator,
                     .note = catalog.events.Note(ClusterEvent(call.actor(), "restored", backup))};
     end.note.puts.push_back(
         {keys::Of(keys::kRestoreTime), std::to_string(coordinator.host.UnixSeconds())});
+    end.note.puts.push_back(RestoredHistory(coordinator.host));
     end.note.puts.push_back(co_await ClearRetiredWorkers(catalog.meta, former, heard));
     taken = co_await Restore(catalog.unfenced, std::move(end));
     // So that each worker soon has what only the others knew.

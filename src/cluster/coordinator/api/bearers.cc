@@ -10,6 +10,15 @@ uint64_t ShareOf(const Principal& reader, const pb::JobRecord& job) {
   return reader.Owns(job) ? 0 : GrantId(job, reader.team.name());
 }
 
+// The job may have been removed in what the metadata has forgotten.
+Task<> RequireGeneration(ReadContext& reads, const pb::Bearer& bearer) {
+  if (!bearer.has_generation()) co_return;
+  if (bearer.generation() == co_await reads.coordinator.gatekeeper.Generation()) co_return;
+  throw Error(ErrorKind::kDenied,
+              "this address has expired, since the metadata was restored or rolled back after it "
+              "was signed; `eshuf urls` gives new ones");
+}
+
 }  // namespace
 
 pb::Bearer BearerFor(const Principal& caller, const pb::JobRecord* job) {
@@ -25,6 +34,7 @@ pb::Bearer BearerFor(const Principal& caller, const pb::JobRecord* job) {
 Task<std::string> ConfirmBearer(ReadContext& reads, pb::Bearer bearer) {
   if (bearer.token_hash().empty()) {
     if (bearer.job() != 0) co_await reads.epochs.Record(JobId(bearer.job()));
+    co_await RequireGeneration(reads, bearer);
     co_return "";
   }
   const std::optional<Principal> holder =
@@ -39,6 +49,7 @@ Task<std::string> ConfirmBearer(ReadContext& reads, pb::Bearer bearer) {
     throw Error(ErrorKind::kDenied, "this job was unshared with team {} after this was given",
                 holder->team.name());
   }
+  co_await RequireGeneration(reads, bearer);
   co_return holder->team.name();
 }
 

@@ -11,8 +11,8 @@ namespace eshuf {
 // Without a job, it is for an upload.
 pb::Bearer BearerFor(const Principal& caller, const pb::JobRecord* job);
 
-// Throws kDenied if the token was revoked, or the share that it was given under has ended, and as
-// CommittedEpochs::Get does.
+// Throws kDenied if the token was revoked, or the share or the generation that it was given under
+// has ended, and as CommittedEpochs::Get does.
 // Returns the holder's team, which is empty for the administrator.
 Task<std::string> ConfirmBearer(ReadContext& reads, pb::Bearer bearer);
 

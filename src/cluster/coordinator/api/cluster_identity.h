@@ -11,7 +11,7 @@ namespace eshuf {
 
 class ClusterIdentity {
  public:
-  explicit ClusterIdentity(CoordinatorContext& coordinator);
+  ClusterIdentity(CoordinatorContext& coordinator, FolderIdentity& folder);
 
   // Runs until cancelled. Throws kConflict if the coordinator's folder is another cluster's.
   Task<> Run();
@@ -29,7 +29,7 @@ class ClusterIdentity {
 
   CoordinatorContext* coordinator_;
   FolderCheck* folders_;
-  FolderIdentity folder_;
+  FolderIdentity* folder_;
   Semaphore reading_{1};  // So that no answer replaces a later one.
 };
 

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "cluster/coordinator/heal/loss_watch.h"
+#include "cluster/coordinator/restore/generations.h"
 
 namespace eshuf {
 
@@ -39,7 +40,8 @@ Task<> BeginAfresh(CoordinatorContext& coordinator, Actor by) {
   }
   if (co_await IsInUse(catalog.meta)) co_return;
   const std::string key = keys::Of(keys::kLastRestore);
-  MetaTransaction begin{.conditions = {{key, 0}}, .puts = {{key, "afresh"}}};
+  MetaTransaction begin{.conditions = {{key, 0}},
+                        .puts = {{key, "afresh"}, RestoredHistory(coordinator.host)}};
   const Event event = ClusterEvent(std::move(by), "restored", "afresh");
   co_await catalog.meta.Commit(catalog.events.Note(event, std::move(begin)));
   co_await coordinator.host.Sleep(kTrustFor);  // Until no coordinator remembers a refusal.

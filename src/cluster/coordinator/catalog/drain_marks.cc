@@ -65,6 +65,15 @@ Task<> FollowDrainMarks(MetaStore& meta, DrainSubject worker) {
   if (count > 0) co_await FollowLastOf(meta, worker, count);
 }
 
+bool HasNewDrainMark(const std::string& worker, const std::set<std::string>& known,
+                     const std::set<std::string>& news) {
+  for (uint64_t count = 0;; ++count) {
+    const std::string mark = Mark(worker, count);
+    if (known.contains(mark) || news.contains(mark)) continue;
+    return count > 0 && news.contains(Mark(worker, count - 1));
+  }
+}
+
 Task<> RepeatDrain(MetaStore& meta, DrainSubject worker) {
   const uint64_t count = co_await CountDrainMarks(meta, worker.id);
   if (count % 2 == 1) co_await FollowLastOf(meta, worker, count);

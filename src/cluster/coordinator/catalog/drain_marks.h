@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 
 #include "cluster/coordinator/meta/meta_store.h"
@@ -36,5 +37,9 @@ Task<> FollowDrainMarks(MetaStore& meta, DrainSubject worker);
 // The same, but only if that is a drain. A worker that comes back late may bring marks that are
 // older than the drain that they would end.
 Task<> RepeatDrain(MetaStore& meta, DrainSubject worker);
+
+// Whether the last of this worker's marks among the revoked hashes, `known` and `news`, is news.
+bool HasNewDrainMark(const std::string& worker, const std::set<std::string>& known,
+                     const std::set<std::string>& news);
 
 }  // namespace eshuf

@@ -44,7 +44,14 @@ Task<std::optional<int64_t>> FencedStore::Commit(MetaTransaction transaction) {
       std::ranges::any_of(transaction.puts, IsShutByRestore, &MetaTransaction::Put::key) ||
       std::ranges::any_of(transaction.deletes, IsShutByRestore);
   if (is_shut) transaction.conditions.push_back({keys::Of(keys::kRestoring), 0});
-  if (const auto revision = co_await store_->Commit(std::move(transaction))) co_return revision;
+  const bool is_change =
+      is_shut || std::ranges::any_of(transaction.puts, [](const MetaTransaction::Put& put) {
+        return put.key.starts_with(keys::kTokens);
+      });
+  if (const auto revision = co_await store_->Commit(std::move(transaction))) {
+    changes_ += is_change ? 1 : 0;
+    co_return revision;
+  }
 
   RequestAttempts recorded(*store_);
   for (const MetaTransaction::Condition& attempt : attempts)

@@ -25,6 +25,9 @@ class FencedStore final : public MetaStore {
   // catalog throw kUnavailable.
   void set_suspended(bool suspended) { suspended_ = suspended; }
 
+  // How many transactions have changed the catalog.
+  [[nodiscard]] uint64_t changes() const { return changes_; }
+
   // Also throws as RequireNoRestore does, and as RequestAttempts::RequireLatest does if one of the
   // conditions is an attempt's, and kUnavailable if one on a token fails. So callers that try again
   // after a conflict do not go on for ever.
@@ -65,6 +68,7 @@ class FencedStore final : public MetaStore {
 
   MetaStore* store_;
   bool suspended_ = false;
+  uint64_t changes_ = 0;
 };
 
 }  // namespace eshuf

@@ -14,7 +14,8 @@
 namespace eshuf::keys {
 
 inline constexpr std::string_view kAll = "catalog/";
-// From format 7: the cluster's id, written once the metadata has been used or restored.
+// From format 7: the cluster's id, written once the metadata has been used or restored. Before it
+// stand the ids of the clusters that it has taken over from, each followed by `/`.
 inline constexpr std::string_view kCluster = "catalog/cluster";
 
 // All that a Census needs is under this prefix, so that one listing shows it at one moment.
@@ -139,8 +140,10 @@ inline constexpr std::string_view kPieces = "restore/piece/";
 // WORKER: "drain", or empty for a drain's end. It was given while the metadata was empty, and a
 // restore numbers it again. See drain_marks.h.
 inline constexpr std::string_view kEarlyDrains = "restore/drain/";
-// ID: from format 7, empty. The forced start with this random id has closed the teams.
-inline constexpr std::string_view kForcedStarts = "restore/forced/";
+// ID: from format 7, empty. The forced start or rollback with this id has closed the teams.
+inline constexpr std::string_view kLosses = "restore/forced/";
+// A pb::History of restore/history.proto. Without it, the generation is 0 and has no milestone.
+inline constexpr std::string_view kHistory = "restore/history";
 // RANDOM: empty, on a lease. A long backup needs etcd's history.
 inline constexpr std::string_view kBackups = "backup/";
 // SLOT: the key of the job or dataset whose record was last deleted in that one of 1,024 slots. It

@@ -15,6 +15,7 @@
 #include "cluster/coordinator/cleanup/withdrawn_jobs.h"
 #include "cluster/coordinator/context/repeat.h"
 #include "cluster/coordinator/probes/who_answers.h"
+#include "cluster/coordinator/restore/generations.h"
 #include "cluster/coordinator/restore/removed_jobs.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_timing.h"
@@ -201,7 +202,7 @@ class Janitor {
       late[id] = {IdText(id), member.heartbeat.name(), member.FirstName()};
     }
     if (late.empty() || co_await catalog_->meta.Get(keys::Of(keys::kRestoring))) co_return;
-    const bool restored = (co_await catalog_->meta.Get(keys::Of(keys::kLastRestore))).has_value();
+    const bool restored = co_await HasGoneBack(catalog_->meta);
     for (const auto& [id, worker] : late) {
       if (restored) co_await RepeatDrain(catalog_->meta, worker);
       drains_repeated_.insert(id);

@@ -26,6 +26,7 @@ struct CoordinatorOptions {
 
   // The addresses of all the cluster's coordinators, whether they run or not.
   std::vector<std::string> all_addresses;
+  std::vector<std::string> all_api_addresses;  // As in --coordinators. It may be empty.
 
   // The RPC address of a worker that has not been heard, or nothing if its name does not tell.
   std::function<std::string(const std::string& name)> address_of_worker =

@@ -47,12 +47,25 @@ Task<std::optional<Principal>> Gatekeeper::HolderOf(std::string hash) {
   const Semaphore::Permit turn = co_await known->reading.Acquire();
   if (!known->holder || came - known->asked >= kTrustFor) {
     const Instant asked = host_->Now();
-    known->holder.emplace(co_await Try(Read(hash)));
+    known->holder.emplace(co_await Try(ReadInOneGeneration(hash)));
     known->asked = asked;
   }
   std::optional<Principal> holder = known->holder->value();
   if (holder && holder->expires != 0 && holder->expires <= clock_->UnixSeconds()) holder.reset();
   co_return holder;
+}
+
+Task<uint64_t> Gatekeeper::Generation() {
+  if (check_generation_) generation_ = co_await check_generation_();
+  co_return generation_;
+}
+
+Task<std::optional<Principal>> Gatekeeper::ReadInOneGeneration(std::string hash) {
+  while (true) {
+    const uint64_t before = generation_;
+    std::optional<Principal> holder = co_await Read(hash);
+    if (!holder || co_await Generation() == before) co_return holder;
+  }
 }
 
 // A token that is missing is read again, since a restore may have begun meanwhile.

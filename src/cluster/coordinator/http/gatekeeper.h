@@ -46,8 +46,16 @@ class Gatekeeper {
   Task<> CheckMetadata();  // Without that trust.
   void set_metadata_check(std::function<Task<>()> check) { check_metadata_ = std::move(check); }
 
+  // The generation of the metadata, which each restore, forced start and rollback ends, and with it
+  // all earlier access. If what was read before the call is of an ended one, this is a later one.
+  Task<uint64_t> Generation();
+  void set_generation_check(std::function<Task<uint64_t>()> check) {
+    check_generation_ = std::move(check);
+  }
+
  private:
   Task<std::optional<Principal>> Read(std::string hash);
+  Task<std::optional<Principal>> ReadInOneGeneration(std::string hash);
 
   struct Known {
     Semaphore reading{1};
@@ -62,6 +70,8 @@ class Gatekeeper {
   std::string admin_token_;
   std::function<Task<>()> check_metadata_;
   std::optional<Instant> metadata_seen_;
+  std::function<Task<uint64_t>()> check_generation_;
+  uint64_t generation_ = 0;
   std::map<std::string, std::shared_ptr<Known>> known_;  // By hash.
   std::map<std::string, Instant> paid_until_;  // By team: when its requests so far are within rate.
 };

@@ -45,8 +45,14 @@ Membership::Membership(Host& host, RpcServer& server)
 }
 
 Task<pb::HeartbeatReply> Membership::Hear(const pb::Heartbeat& heartbeat) {
-  folders_.Require(heartbeat.claim());
   const WorkerId id(heartbeat.peer().id());
+  // Empty metadata may have admitted it.
+  if (IsLive(id) && JudgeFolder(folders_.own(), heartbeat.claim()) == FolderVerdict::kRefuse &&
+      Find(id)->heartbeat.incarnation() == heartbeat.incarnation()) {
+    members_.at(id).ousted = true;
+    Review(members_.at(id));
+  }
+  folders_.Require(heartbeat.claim());
   if (auto refusal = duplicates_.Refusal(heartbeat, Find(id), members_, ticks_ * kReviewInterval)) {
     headcount_.reset();
     co_return *refusal;

@@ -1,9 +1,12 @@
 #include "cluster/coordinator/meta/etcd_gateway.h"
 
+#include <algorithm>
 #include <functional>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "cluster/coordinator/meta/etcd_names.h"
 #include "cluster/coordinator/meta/etcd_timing.h"
 #include "runtime/base/base64.h"
 #include "runtime/base/task_group.h"
@@ -31,6 +34,12 @@ ErrorKind KindOfGrpcCode(int code) {
 
 // A linearizable read that gives no key.
 json QuorumProbe() { return {{"key", "AA=="}, {"count_only", true}}; }
+
+// The answer of a stream is wrapped.
+std::string ClusterOf(const json& reply) {
+  const json& answer = reply.contains("result") ? reply["result"] : reply;
+  return answer.value("/header/cluster_id"_json_pointer, "");
+}
 
 json RequestFor(const KeyRange& range, int64_t revision) {
   return {{"key", Base64(range.begin)},
@@ -77,15 +86,26 @@ KeyRange KeyRange::Under(std::string prefix) {
 struct EtcdGateway::Reading {
   std::string method;
   json request;
-  std::optional<Result<json>> outcome;
+  bool catches_up = false;  // The member first applies all that has been committed.
+  std::optional<json> outcome;
   std::string last_failure = "no member answered";
   Signal failed;
 };
 
-EtcdGateway::EtcdGateway(Host& host, HttpClient& http, std::vector<std::string> members)
+struct EtcdGateway::Votes {
+  std::map<std::string, size_t> by_cluster;
+  std::string leading;
+  size_t most = 0;
+  size_t ended = 0;
+  Signal changed;
+};
+
+EtcdGateway::EtcdGateway(Host& host, HttpClient& http, std::vector<std::string> members,
+                         std::string hosts)
     : host_(&host),
       http_(&http),
       members_(std::move(members)),
+      hosts_(std::move(hosts)),
       turns_(kCallsAtOnce),
       favourite_(host.Random() % members_.size()),
       reads_(host, members_.size()) {
@@ -114,6 +134,14 @@ Task<json> EtcdGateway::Read(std::string method, json request) {
   co_return co_await FirstAnswer(std::move(method), std::move(request));
 }
 
+Task<std::vector<std::string>> EtcdGateway::ReadNames() {
+  const Semaphore::Permit turn = co_await TurnFor("cluster/member/list");
+  json listed = co_await FirstAnswer("cluster/member/list", json::object(), true);
+  std::vector<std::string> names;
+  for (const json& member : listed["members"]) names.push_back(member.value("name", ""));
+  co_return names;
+}
+
 Task<MetaPage> EtcdGateway::ReadKeys(KeyRange range, int64_t revision, bool everyone) {
   const Semaphore::Permit turn = co_await TurnFor("kv/range");
   const Instant began = host_->Now();
@@ -121,7 +149,7 @@ Task<MetaPage> EtcdGateway::ReadKeys(KeyRange range, int64_t revision, bool ever
   const MajorityReads::Read read =
       std::bind_front(&EtcdGateway::ReadKeysAt, this, std::cref(range));
   Result<MetaPage> page = co_await Try(reads_.Run(read, revision, everyone));
-  favourite_ = reads_.first();
+  if (page.ok()) favourite_ = reads_.first();
   favourite_trusted_until_ = page.ok() ? host_->Now() + kTrustedFor : Instant();
   if (page.ok() && !everyone) NoteLatency(began);
   co_return std::move(page.value());
@@ -139,8 +167,8 @@ Task<std::vector<MetaPage>> EtcdGateway::ReadKeyAtEach(std::string key) {
 Task<MetaPage> EtcdGateway::ReadKeysAt(const KeyRange& range, size_t member, int64_t revision) {
   const bool is_range = range.each.empty();
   json request = is_range ? RequestFor(range, revision) : RequestFor(range.each, revision);
-  json reply = co_await Ask(members_[member], is_range ? "kv/range" : "kv/txn", std::move(request),
-                            kEtcdCallTimeout);
+  json reply = co_await AskOwn(member, is_range ? "kv/range" : "kv/txn", std::move(request),
+                               kEtcdCallTimeout);
   MetaPage page{.count = static_cast<uint64_t>(EtcdNumber(reply, "count")),
                 .more = reply.value("more", false),
                 .revision = revision != 0 ? revision : EtcdRevision(reply),
@@ -158,10 +186,11 @@ Duration EtcdGateway::HeadStart() const {
   return std::clamp(4 * usual_latency_, kEtcdHeadStart, kEtcdCallTimeout / 2);
 }
 
-Task<json> EtcdGateway::FirstAnswer(std::string method, json request) {
+Task<json> EtcdGateway::FirstAnswer(std::string method, json request, bool catches_up) {
   const Instant began = host_->Now();
   const Duration head_start = HeadStart();
-  Reading reading{.method = std::move(method), .request = std::move(request)};
+  Reading reading{
+      .method = std::move(method), .request = std::move(request), .catches_up = catches_up};
   const bool returning = preferred_ && began >= next_return_;
   if (returning) next_return_ = began + kUpkeepPeriod;
   const size_t first = returning ? *preferred_ : favourite_;
@@ -177,19 +206,24 @@ Task<json> EtcdGateway::FirstAnswer(std::string method, json request) {
     throw Error(ErrorKind::kUnavailable, "etcd has no quorum: {}", reading.last_failure);
   }
   NoteLatency(began);
-  co_return std::move(reading.outcome->value());
+  co_return *std::move(reading.outcome);
+}
+
+Task<json> EtcdGateway::AskFor(const Reading& reading, size_t member) {
+  if (reading.catches_up) co_await ConfirmQuorum(members_[member], kEtcdCallTimeout);
+  co_return co_await AskOwn(member, reading.method, reading.request, kEtcdCallTimeout);
 }
 
 Task<> EtcdGateway::KeepAsking(Reading& reading, size_t member, Duration head_start) {
   if (head_start > Duration::zero()) co_await WaitAtMost(*host_, reading.failed, head_start);
   while (true) {
-    Result<json> reply =
-        co_await Try(Ask(members_[member], reading.method, reading.request, kEtcdCallTimeout));
-    if (!reply.Is(ErrorKind::kUnavailable) && !reply.Is(ErrorKind::kDenied)) {
+    // A refusal names no cluster, so it may be a stranger's.
+    Result<json> reply = co_await Try(AskFor(reading, member));
+    if (reply.ok()) {
       // An answer that was long on its way does not undo a return to the preferred member.
       if (favourite_ != preferred_ || head_start > Duration::zero()) favourite_ = member;
       if (favourite_ == member) favourite_trusted_until_ = host_->Now() + kTrustedFor;
-      reading.outcome.emplace(std::move(reply));
+      reading.outcome.emplace(std::move(reply.value()));
       co_return;
     }
     reading.last_failure = reply.error().what();
@@ -201,10 +235,47 @@ Task<> EtcdGateway::KeepAsking(Reading& reading, size_t member, Duration head_st
 Task<json> EtcdGateway::Write(std::string method, json request) {
   const Semaphore::Permit turn = co_await TurnFor(method);
   if (host_->Now() >= favourite_trusted_until_) co_await FirstAnswer("kv/range", QuorumProbe());
-  Result<json> reply = co_await Try(
-      Ask(members_[favourite_], std::move(method), std::move(request), kEtcdCallTimeout));
+  Result<json> reply =
+      co_await Try(AskOwn(favourite_, std::move(method), std::move(request), kEtcdCallTimeout));
   if (reply.Is(ErrorKind::kUnavailable)) favourite_trusted_until_ = {};
   co_return std::move(reply.value());
+}
+
+Task<json> EtcdGateway::AskOwn(size_t member, std::string method, json request, Duration timeout) {
+  json reply = co_await Ask(members_[member], std::move(method), std::move(request), timeout);
+  const std::string cluster = ClusterOf(reply);
+  if (cluster == own_cluster_ || members_.size() == 1) co_return reply;
+  const Semaphore::Permit turn = co_await finding_.Acquire();
+  if (cluster != own_cluster_) co_await FindOwnCluster();
+  if (cluster == own_cluster_) co_return reply;
+  throw Error(ErrorKind::kUnavailable, "{} is not known to be of this cluster", members_[member]);
+}
+
+// It is the one that most members with our list of hosts are in. Those may be a minority while
+// others rejoin, but a quorum has at least two.
+Task<> EtcdGateway::FindOwnCluster() {
+  Votes votes;
+  TaskGroup asking(*host_);
+  for (size_t member = 0; member < size(); ++member) asking.Spawn(AddVote(member, votes));
+  while (votes.ended < size() && 2 * votes.most <= size()) co_await votes.changed.Wait();
+  if (votes.most >= 2) own_cluster_ = votes.leading;
+}
+
+Task<> EtcdGateway::AddVote(size_t member, Votes& votes) {
+  Result<json> listed =
+      co_await Try(Ask(members_[member], "cluster/member/list", json::object(), kEtcdProbeTimeout));
+  ++votes.ended;
+  votes.changed.NotifyAll();
+  if (!listed.ok()) co_return;
+  const std::string own_id = listed.value().value("/header/member_id"_json_pointer, "");
+  for (const json& each : listed.value()["members"]) {
+    const std::string hosts = HostListInName(each.value("name", ""));
+    if (each.value("ID", "") == own_id && !hosts.empty() && hosts != hosts_) co_return;
+  }
+  const std::string cluster = ClusterOf(listed.value());
+  if (++votes.by_cluster[cluster] <= votes.most) co_return;
+  ++votes.most;
+  votes.leading = cluster;
 }
 
 Task<json> EtcdGateway::Ask(std::string member, std::string method, json request,
@@ -234,13 +305,13 @@ Task<std::vector<MetaMember>> EtcdGateway::Survey() {
   std::vector<MetaMember> members(members_.size());
   co_await ForEach(*host_, members.size(), members.size(), [&](size_t index) {
     members[index].address = members_[index];
-    return Examine(members[index]);
+    return Examine(index, members[index]);
   });
   co_return members;
 }
 
 // Without a leader a member refuses all else, but still gives its version.
-Task<> EtcdGateway::Examine(MetaMember& member) {
+Task<> EtcdGateway::Examine(size_t index, MetaMember& member) {
   HttpRequest request{.method = "GET", .path = "/version"};
   Result<HttpResponse> version_reply =
       co_await Try(http_->Send(member.address, std::move(request), kEtcdProbeTimeout));
@@ -248,12 +319,13 @@ Task<> EtcdGateway::Examine(MetaMember& member) {
       json::parse(version_reply.ok() ? version_reply.value().body : "", nullptr, false);
   if (!versions.is_object()) co_return;
   member.version = versions.value("etcdserver", "");
-  member.votes = (co_await Try(ConfirmQuorum(member.address, kEtcdProbeTimeout))).ok();
+  Task<json> probe = AskOwn(index, "kv/range", QuorumProbe(), kEtcdProbeTimeout);
+  member.votes =
+      (co_await Try(Within(*host_, kEtcdProbeTimeout, member.address, std::move(probe)))).ok();
   if (!member.votes) co_return;
   Result<json> status =
       co_await Try(Ask(member.address, "maintenance/status", json::object(), kEtcdProbeTimeout));
   if (!status.ok()) co_return;
-  member.cluster = status.value()["header"].value("cluster_id", "");
   member.bytes = EtcdNumber(status.value(), "dbSize");
   member.bytes_in_use = EtcdNumber(status.value(), "dbSizeInUse");
   member.full = lacks_room_ || status.value()["errors"].dump().find("NOSPACE") != std::string::npos;

@@ -37,8 +37,11 @@ class EtcdGateway {
   static constexpr size_t kCallsAtOnce = 16;
   static constexpr size_t kBackgroundCallsAtOnce = 8;  // Beside those.
 
-  // `members` are origins, such as "https://HOST:PORT".
-  EtcdGateway(Host& host, HttpClient& http, std::vector<std::string> members);
+  // `members` are origins, such as "https://HOST:PORT", and `hosts` is the HostListOf their
+  // cluster. An address may have passed to another cluster with the same secret. Such a member
+  // counts as silent and gets no write, except through Ask and ConfirmQuorum.
+  EtcdGateway(Host& host, HttpClient& http, std::vector<std::string> members,
+              std::string hosts = "");
 
   // Calls go to this member while it answers. One on the same machine saves a round trip, and
   // callers that each have their own spread the work.
@@ -47,6 +50,9 @@ class EtcdGateway {
   // For a request that is harmless to repeat: the first answer of any member. A slow member is
   // overtaken, and an election is waited out.
   Task<nlohmann::json> Read(std::string method, nlohmann::json request);
+
+  // The names of the members, with every change that was committed before the call.
+  Task<std::vector<std::string>> ReadNames();
 
   // As MajorityReads::Run. Unlike Read, it never answers with old or damaged data.
   Task<MetaPage> ReadKeys(KeyRange range, int64_t revision = 0, bool everyone = false);
@@ -77,17 +83,27 @@ class EtcdGateway {
 
  private:
   struct Reading;
+  struct Votes;
+  Task<nlohmann::json> AskOwn(size_t member, std::string method, nlohmann::json request,
+                              Duration timeout);
+  Task<> FindOwnCluster();
+  Task<> AddVote(size_t member, Votes& votes);
   Task<Semaphore::Permit> TurnFor(std::string_view method);
-  Task<nlohmann::json> FirstAnswer(std::string method, nlohmann::json request);
+  Task<nlohmann::json> FirstAnswer(std::string method, nlohmann::json request,
+                                   bool catches_up = false);
+  Task<nlohmann::json> AskFor(const Reading& reading, size_t member);
   Task<MetaPage> ReadKeysAt(const KeyRange& range, size_t member, int64_t revision);
   void NoteLatency(Instant began);
   [[nodiscard]] Duration HeadStart() const;
-  Task<> Examine(MetaMember& member);
+  Task<> Examine(size_t index, MetaMember& member);
   Task<> KeepAsking(Reading& reading, size_t member, Duration head_start);
 
   Host* host_;
   HttpClient* http_;
   std::vector<std::string> members_;
+  std::string hosts_;
+  std::string own_cluster_;  // etcd's id of it. Each founding draws another.
+  Semaphore finding_{1};
   Semaphore turns_;
   Semaphore background_turns_{kBackgroundCallsAtOnce};
   Duration usual_latency_{};

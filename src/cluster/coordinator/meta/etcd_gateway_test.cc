@@ -81,6 +81,51 @@ TEST_F(EtcdLineTest, TheHealerDoesNotWaitForOtherWork) {
   EXPECT_EQ(turns_given_back_, 0);
 }
 
+// A member of `cluster`, with the list of hosts `hosts`.
+struct NamedMember {
+  Task<> Answer(const HttpRequest& request, HttpReply& reply) {
+    if (request.path.ends_with("/put")) ++writes;
+    const nlohmann::json self{{"ID", "1"}, {"name", "self@" + hosts}};
+    const nlohmann::json header{{"cluster_id", cluster}, {"member_id", "1"}, {"revision", "7"}};
+    co_await reply.Send(JsonResponse({{"header", header}, {"members", {self}}}));
+  }
+
+  std::string cluster;
+  std::string hosts;
+  int writes = 0;
+};
+
+// Each member is the preferred one in turn. Returns the writes of the first two, and the third.
+std::vector<int> WriteTo(std::vector<NamedMember> members) {
+  const std::unique_ptr<RealHost> host = RealHost::Make();
+  std::vector<std::unique_ptr<Listener>> listeners;
+  std::vector<std::string> urls;
+  HttpClient http(*host);
+  TaskGroup serving(*host);
+  for (NamedMember& member : members) {
+    Listener& listener = *listeners.emplace_back(host->network().Listen(AnyOwnPort()));
+    urls.push_back("http://" + listener.address());
+    serving.Spawn(ServeHttp(*host, listener, std::bind_front(&NamedMember::Answer, &member), {}));
+  }
+  for (size_t preferred = 0; preferred < members.size(); ++preferred) {
+    EtcdGateway gateway(*host, http, urls, "a,b,c");
+    gateway.Prefer(preferred);
+    std::ignore = host->Run(Try(gateway.Write("kv/put", nlohmann::json::object())));
+  }
+  return {members[0].writes + members[1].writes, members[2].writes};
+}
+
+TEST(EtcdGateway, NoWriteGoesToAMemberOfAnotherCluster) {
+  const NamedMember own{"1", "a+b+c"};
+  EXPECT_THAT(WriteTo({own, own, {"2", "c"}}), ElementsAre(3, 0));
+  EXPECT_THAT(WriteTo({own, own, {"2", "a+b+c"}}), ElementsAre(3, 0));
+}
+
+TEST(EtcdGateway, AnotherClusterIsNotBelievedEvenAtMostAddresses) {
+  const NamedMember stranger{"2", "a+b+d"};
+  EXPECT_THAT(WriteTo({stranger, stranger, {"1", "a+b+c"}}), ElementsAre(0, 0));
+}
+
 // Of a member whose values are so wide that it cannot send 100 of them in time.
 Task<> AnswerOnlySmallPages(const HttpRequest& request, HttpReply& reply) {
   const nlohmann::json asked = nlohmann::json::parse(request.body);

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <utility>
 
+#include "cluster/coordinator/meta/etcd_names.h"
 #include "cluster/coordinator/meta/etcd_timing.h"
 #include "runtime/base/base64.h"
 
@@ -38,19 +39,6 @@ json RequestOf(const MetaTransaction& transaction) {
     changes.push_back({{"request_delete_range", {{"key", Base64(key)}}}});
   }
   return {{"compare", std::move(conditions)}, {"success", std::move(changes)}};
-}
-
-// A member with other hosts may have a quorum of its own. Returns one of the largest cluster.
-std::optional<std::string> DiscountStrangers(std::vector<MetaMember>& members) {
-  const auto company = [&](const MetaMember& one) {
-    return one.cluster.empty() ? 0 : std::ranges::count(members, one.cluster, &MetaMember::cluster);
-  };
-  const MetaMember ours = std::ranges::max(members, {}, company);
-  if (ours.cluster.empty()) return std::nullopt;
-  for (MetaMember& member : members) {
-    if (!member.cluster.empty() && member.cluster != ours.cluster) member.votes = false;
-  }
-  return ours.address;
 }
 
 // A member has no client URL until it has run.
@@ -150,12 +138,19 @@ Task<MetaListing> EtcdMetaStore::ListSpans(std::vector<KeySpan>& spans, int64_t 
 
 Task<std::vector<MetaMember>> EtcdMetaStore::Members() {
   std::vector<MetaMember> members = co_await etcd_->Survey();
-  if (const std::optional<std::string> voter = DiscountStrangers(members)) {
-    Result<json> real =
-        co_await Try(etcd_->Ask(*voter, "cluster/member/list", json::object(), kEtcdProbeTimeout));
+  if (const auto voter = std::ranges::find_if(members, &MetaMember::votes);
+      voter != members.end()) {
+    Result<json> real = co_await Try(
+        etcd_->Ask(voter->address, "cluster/member/list", json::object(), kEtcdProbeTimeout));
     if (real.ok()) AddUnlistedVoters(real.value()["members"], members);
   }
   co_return members;
+}
+
+Task<std::set<std::string>> EtcdMetaStore::StartMarks() {
+  std::set<std::string> marks;
+  for (const std::string& name : co_await etcd_->ReadNames()) marks.merge(MarksInName(name));
+  co_return marks;
 }
 
 Task<std::optional<int64_t>> EtcdMetaStore::Commit(MetaTransaction transaction) {

@@ -25,6 +25,7 @@ class EtcdMetaStore final : public MetaStore {
   Task<std::vector<MetaEntry>> ListFirst(std::string prefix, size_t limit) override;
   Task<MetaListing> ListSpans(std::vector<KeySpan>& spans, int64_t revision, size_t bytes) override;
   Task<std::vector<MetaMember>> Members() override;
+  Task<std::set<std::string>> StartMarks() override;
   Task<std::optional<int64_t>> Commit(MetaTransaction transaction) override;
   Task<int64_t> GrantLease(Duration time_to_live) override;
   Task<bool> RenewLease(int64_t lease) override;

@@ -55,6 +55,8 @@ Task<MetaListing> MetaStore::ListSpans(std::vector<KeySpan>& spans, int64_t revi
   co_return listing;
 }
 
+Task<std::set<std::string>> MetaStore::StartMarks() { co_return std::set<std::string>(); }
+
 Task<std::vector<MetaMember>> MetaStore::Members() {
   const bool answers = (co_await Try(Get("any"))).ok();
   co_return std::vector<MetaMember>{{.address = "memory", .version = "1", .votes = answers}};

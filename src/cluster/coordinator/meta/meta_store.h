@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -46,7 +47,6 @@ struct MetaMember {
   bool full = false;    // The store refuses writes for lack of space.
   uint64_t bytes = 0;   // Of its file.
   uint64_t bytes_in_use = 0;
-  std::string cluster;    // The store's own id for the cluster in which it votes.
   bool unlisted = false;  // A voter that the coordinator was not told of, and does not ask.
 };
 
@@ -99,6 +99,10 @@ class MetaStore {
 
   // Members never throws, and takes at most a few seconds.
   virtual Task<std::vector<MetaMember>> Members();
+
+  // What those who last started the replicas from their disks have to tell the coordinators. A
+  // replica's marks are here before it answers any call. See restore/history.h.
+  virtual Task<std::set<std::string>> StartMarks();
 
   // The revision of the changes, or no value if a condition failed.
   // Throws kNotFound if a put names a lease that has ended.

@@ -22,18 +22,19 @@ namespace {
 
 using testing::ElementsAre;
 
-// One member, on a loopback address that is this test program's own.
+// One member, on a loopback address that is this test program's own. All give the same peer URL,
+// and so have the same id of their cluster.
 class EtcdProcess {
  public:
   explicit EtcdProcess(int port = kClientPort) : folder_(testing::TempDir() + "etcd-XXXXXX") {
     CHECK(mkdtemp(folder_.data()) != nullptr);
     const std::string command = fmt::format(
         "exec '{0}' --data-dir='{1}' --listen-client-urls={2} --advertise-client-urls={2} "
-        "--listen-peer-urls={3} --initial-advertise-peer-urls={3} --initial-cluster=default={3} "
+        "--listen-peer-urls={3} --initial-advertise-peer-urls={5} --initial-cluster=default={5} "
         "--max-txn-ops={4} "
         "--heartbeat-interval=10 --election-timeout=100 --logger=zap --log-level=fatal >/dev/null",
         FindEtcdProgram().path.string(), folder_, Url(port), Url(port + 1),
-        MetaTransaction::kOperationsMax);
+        MetaTransaction::kOperationsMax, Url(kClientPort + 1));
     pid_ = fork();
     CHECK(pid_ >= 0);
     if (pid_ > 0) return;

@@ -5,23 +5,14 @@
 #include <string>
 #include <utility>
 
-#include "cluster/coordinator/catalog/closed_teams.h"
 #include "cluster/coordinator/context/repeat.h"
+#include "cluster/coordinator/restore/generations.h"
 #include "cluster/store/checked_file.h"
 
 namespace eshuf {
 namespace {
 
 constexpr const char* kFile = "forced-starts";
-
-Task<> CloseTeamsOnce(Catalog& catalog, uint64_t start) {
-  const std::string key = keys::Of(keys::kForcedStarts, start);
-  const MetaTransaction::Condition not_yet{key, 0};
-  if (!co_await CloseAllTeams(catalog.unfenced, not_yet)) co_return;
-  const Event event = ClusterEvent(Actor(), "teams_closed", "etcd was forced to start");
-  MetaTransaction done{.conditions = {not_yet}, .puts = {{key, ""}}};
-  co_await catalog.unfenced.Commit(catalog.events.Note(event, std::move(done)));
-}
 
 }  // namespace
 
@@ -43,7 +34,12 @@ Task<> ForcedStartWatch::Run() {
                 [this] { return CloseTeams(); });
 }
 
+// Others may have made a quorum since the member looked. It then joins that, and loses nothing.
 Task<pb::ForcedStarts> ForcedStartWatch::Note(const pb::ForcedStarts& told) {
+  Task<Stored<pb::History>> read = ReadHistory(coordinator_->catalog.unfenced);
+  if ((co_await Try(Within(coordinator_->host, kPingTimeout / 2, "etcd", std::move(read)))).ok()) {
+    throw Error(ErrorKind::kConflict, "etcd has a quorum");
+  }
   const Semaphore::Permit turn = co_await turns_.Acquire();
   for (const uint64_t id : told.ids()) {
     if (std::ranges::count(pending_.ids(), id) == 0) pending_.add_ids(id);
@@ -57,7 +53,7 @@ Task<pb::ForcedStarts> ForcedStartWatch::Note(const pb::ForcedStarts& told) {
 Task<> ForcedStartWatch::CloseTeams() {
   const pb::ForcedStarts starts = pending_;
   if (starts.ids().empty()) co_return;
-  for (const uint64_t id : starts.ids()) co_await CloseTeamsOnce(coordinator_->catalog, id);
+  for (const uint64_t id : starts.ids()) co_await EndGenerationOnce(*coordinator_, id);
   const Semaphore::Permit turn = co_await turns_.Acquire();
   if (pending_.ids_size() != starts.ids_size()) co_return;
   pending_.Clear();

@@ -1,6 +1,7 @@
 // `vote-empty` and `resume-anyway` let etcd go on without writes that it may have confirmed, so
 // they close the teams as a restore does. The member tells the coordinators before it starts, so
-// that none trusts the older metadata even for a moment.
+// that none acts on the older metadata even for a moment. One that it cannot reach learns of it
+// from the member's name before it accepts a token: see RollbackWatch.
 #pragma once
 
 #include "cluster/coordinator/context/context.h"

@@ -9,9 +9,11 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/coordinator/catalog/drain_marks.h"
 #include "cluster/coordinator/catalog/grants.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/context/repeat.h"
+#include "cluster/coordinator/restore/generations.h"
 #include "cluster/protocol/revocations.h"
 #include "cluster/protocol/revocations.pb.h"
 
@@ -85,7 +87,16 @@ Task<> Learn(CoordinatorContext& coordinator, std::set<std::string> news) {
   std::erase_if(news, [&](const auto& hash) { return teams.table().revoked().contains(hash); });
   // First, since they are news only once.
   if (!news.empty()) co_await ApplyRevocations(coordinator.catalog.unfenced, news);
+  std::vector<DrainSubject> drained;
+  for (const auto& [name, worker] : coordinator.fleet.membership.ByName()) {
+    const DrainSubject subject{IdText(worker->id()), name, worker->FirstName()};
+    if (HasNewDrainMark(subject.id, teams.table().revoked(), news)) drained.push_back(subject);
+  }
   co_await teams.MarkRevoked({news.begin(), news.end()});
+  // A restore under way refuses this, and repeats all drains at its end.
+  for (const DrainSubject& worker : drained) {
+    std::ignore = co_await Try(RepeatDrain(coordinator.catalog.meta, worker));
+  }
 }
 
 // Of the list as the TokenTable has it.
@@ -105,8 +116,7 @@ Task<> Exchange(CoordinatorContext& coordinator, Told& told) {
 Task<> CatchUp(CoordinatorContext& coordinator, Told& told) {
   TokenTable& table = coordinator.catalog.teams.table();
   co_await table.Refresh();
-  const bool is_blank =
-      table.empty() && !co_await coordinator.catalog.meta.Get(keys::Of(keys::kLastRestore));
+  const bool is_blank = table.empty() && !co_await HasGoneBack(coordinator.catalog.meta);
   Told now = is_blank ? Told() : told;
   if (!is_blank) co_await Exchange(coordinator, now);
   told = std::move(now);

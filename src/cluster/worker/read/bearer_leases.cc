@@ -20,7 +20,7 @@ constexpr Duration kRenewalPause = kLeaseForRequests / 8;
 Task<> BearerLeases::Confirm(pb::Bearer bearer) { co_await TeamOf(std::move(bearer)); }
 
 Task<std::string> BearerLeases::TeamOf(pb::Bearer bearer) {
-  if (bearer.token_hash().empty()) co_return "";
+  if (bearer.token_hash().empty() && !bearer.has_generation()) co_return "";
   co_return (co_await TermOf(std::move(bearer), kLeaseForRequests)).team;
 }
 
@@ -49,7 +49,8 @@ Task<BearerLeases::Term> BearerLeases::Renew(pb::Bearer bearer) {
 }
 
 Task<> BearerLeases::AwaitDenial(pb::Bearer bearer) {
-  // Nobody can withdraw the administrator's token, so only the end of the job counts.
+  // Nobody can withdraw the administrator's token, so only the end of the job or of the
+  // generation counts.
   const bool leased = !bearer.token_hash().empty();
   Instant confirmed = host_->Now();
   if (leased) confirmed = (co_await TermOf(bearer, kLeaseForRequests)).asked;

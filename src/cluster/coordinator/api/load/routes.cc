@@ -18,6 +18,7 @@
 #include "cluster/protocol/load_blocks.h"
 #include "cluster/protocol/load_proofs.h"
 #include "cluster/protocol/load_timing.h"
+#include "cluster/store/folder_identity.h"
 #include "runtime/base/bytes.h"
 
 namespace eshuf {
@@ -45,6 +46,8 @@ void Authorize(CoordinatorContext& coordinator, const Principal& caller,
   claims.set_scope(pb::Claims::WRITE);
   claims.set_owner(grant.upload());
   claims.set_load(request.incarnation());
+  const OwnCluster& own = coordinator.fleet.membership.folders().own();
+  *claims.mutable_cluster() = ClusterNameOf(own.marks, own.id);
   *claims.mutable_bearer() = BearerFor(caller, nullptr);
   claims.set_expires(coordinator.clock().UnixSeconds() + valid.count());
   *grant.mutable_pass() = MakePass(coordinator.options.secret, claims);

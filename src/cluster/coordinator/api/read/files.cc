@@ -32,10 +32,12 @@ constexpr uint64_t kSegmentsListedMax = 4096;
 constexpr uint64_t kBandsMax = 256;
 constexpr uint64_t kBandBytesEnough = 6 * kMiB;  // An eighth of it fits in a relayed answer.
 
-std::string Sign(ReadContext& reads, const ApiCall& call, const CommittedEpoch& epoch,
-                 uint64_t seconds) {
-  return SignedFolder(reads.coordinator.options.secret, BearerFor(call.caller, &epoch.job),
-                      reads.coordinator.clock().UnixSeconds() + static_cast<int64_t>(seconds));
+Task<std::string> Sign(ReadContext& reads, const ApiCall& call, const CommittedEpoch& epoch,
+                       uint64_t seconds) {
+  pb::Bearer bearer = BearerFor(call.caller, &epoch.job);
+  bearer.set_generation(co_await reads.coordinator.gatekeeper.Generation());
+  co_return SignedFolder(reads.coordinator.options.secret, bearer,
+                         reads.coordinator.clock().UnixSeconds() + static_cast<int64_t>(seconds));
 }
 
 // Holders that are stuck count only if there is no other.
@@ -154,8 +156,8 @@ Task<HttpResponse> GetHeader(ReadContext& reads, const ApiCall& call) {
 
 Task<HttpResponse> GetShard(ReadContext& reads, const ApiCall& call) {
   const CommittedEpoch epoch = co_await reads.epochs.Find(call);
-  co_return ShardResponse(reads, call.request, epoch, call.arguments[1],
-                          Sign(reads, call, epoch, kHourSeconds));
+  const std::string folder = co_await Sign(reads, call, epoch, kHourSeconds);
+  co_return ShardResponse(reads, call.request, epoch, call.arguments[1], folder);
 }
 
 pb::Bearer BearerOf(ReadContext& reads, const ApiCall& signed_call) {
@@ -190,7 +192,8 @@ Task<HttpResponse> GetTicket(ReadContext& reads, const ApiCall& call) {
     throw Error(ErrorKind::kInvalid, "an address can last from 1 to {} seconds (30 days)",
                 kTicketSecondsMax);
   }
-  co_return JsonResponse({{"path", Sign(reads, call, epoch, seconds)}, {"seconds", seconds}});
+  const std::string folder = co_await Sign(reads, call, epoch, seconds);
+  co_return JsonResponse({{"path", folder}, {"seconds", seconds}});
 }
 
 // How much of a segment all ranks should ask a holder for at a time. Its cache has room for several
@@ -264,8 +267,9 @@ Task<HttpResponse> ListSegments(ReadContext& reads, const ApiCall& call) {
          {"holders", LiveUrls(reads.coordinator.fleet.membership, segment.blob())}});
   }
   const std::string name = token_bytes > 0 ? TokensName(token_bytes) : "records";
+  const std::string folder = co_await Sign(reads, call, epoch, kHourSeconds);
   nlohmann::json listing = {{"records", epoch.layout->records()},
-                            {"path", Sign(reads, call, epoch, kHourSeconds) + "/" + name},
+                            {"path", folder + "/" + name},
                             {"segments", std::move(segments)}};
   if (call.request.query.contains("relay") && first < index.size()) {
     listing["relay"] = RelayFor(reads.coordinator.fleet.membership, epoch, token_bytes,

@@ -1,0 +1,29 @@
+// Ends a generation of the metadata, and with it all earlier access. See history.h.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "cluster/coordinator/context/context.h"
+#include "cluster/coordinator/restore/history.h"
+#include "runtime/base/task.h"
+
+namespace eshuf {
+
+Task<Stored<pb::History>> ReadHistory(MetaStore& meta);
+
+// Whether the metadata has ever been restored, forced to start or found rolled back.
+Task<bool> HasGoneBack(MetaStore& meta);
+
+// For the transaction that ends a restore.
+MetaTransaction::Put RestoredHistory(Host& host);
+
+// Closes the teams, ends maintenances, and begins `generation`, because of the loss with the id
+// `loss`. False if the history has changed since it was read.
+Task<bool> EndGeneration(Catalog& catalog, Stored<pb::History> history, uint64_t generation,
+                         uint64_t loss, std::string why);
+
+// Does that, unless it has been done for this forced start of etcd.
+Task<> EndGenerationOnce(CoordinatorContext& coordinator, uint64_t forced_start);
+
+}  // namespace eshuf

@@ -1,0 +1,236 @@
+"""Metadata disks that go back in time, with no word from an operator."""
+
+import shutil
+import signal
+import time
+
+import pytest
+from nodes import etcd_has, etcd_put, voters
+from open_bugs import within
+from restoring import confirm_teams, lose_metadata
+
+from harness import Process, add_team, logged, wait_until
+
+
+def status(who, path="/v1/jobs"):
+    return who.request("GET", path).status
+
+
+def first_answer(ask):
+    answers = set()
+    wait_until(lambda: answers.add(ask()) or answers != {503}, "the cluster answers")
+    return (answers - {503}).pop()
+
+
+def save(folders, snapshot):
+    for number, folder in enumerate(folders):
+        shutil.copytree(folder, snapshot / str(number))
+
+
+def put_back(folders, snapshot):
+    for number, folder in enumerate(folders):
+        shutil.rmtree(folder)
+        (snapshot / str(number)).rename(folder)
+
+
+def signed_addresses(cluster, job):
+    """At a coordinator, and at a worker."""
+    url = cluster.json("urls", job)["urls"][0]
+    return url, cluster.request("GET", url, headers={}).headers["location"]
+
+
+def test_etcds_disks_go_back_and_a_coordinator_that_knows_nothing_accepts_no_token(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster(workers=1)
+    team, disks = add_team(cluster, "a"), [member.dir for member in cluster.etcd]
+    cluster.down()
+    save(disks, tmp_path / "old")
+    cluster.up()
+    witness, other = cluster.coordinators
+    other.kill()
+    cluster.run("team", "revoke", "a", team.token)
+    for process in cluster.workers[0], witness:
+        process.pause()
+    for member in cluster.etcd:
+        member.kill()
+    put_back(disks, tmp_path / "old")
+    cluster.up()
+    assert first_answer(lambda: status(team, f"http://{other.address}/v1/jobs")) == 401
+
+    for process in cluster.workers[0], witness:
+        process.resume()
+    confirm_teams(cluster)
+    assert status(team) == 401
+    cluster.down()
+    cluster.up()
+    assert not within(3, lambda: cluster.json("team", "list")["teams"][0]["closed"])
+    assert cluster.run("events").count(b"teams_closed") == 1
+
+
+def test_whole_metadata_hosts_go_back_and_teams_wait_for_a_worker(make_nodes, tmp_path):
+    def halt(*indices):
+        for index in indices:
+            nodes.running[index].send_signal(signal.SIGINT)
+        for index in indices:
+            nodes.running.pop(index).wait()
+
+    def ask():
+        return nodes.attempt("jobs", env=nodes.environment | {"ESHUF_TOKEN": token})
+
+    nodes = make_nodes(named=1)
+    for index in range(4):
+        nodes.launch(index)
+    nodes.await_workers(4)
+    token = nodes.json("team", "add", "a")["token"]
+    wait_until(lambda: nodes.attempt("health").returncode == 0, "the cluster is healthy")
+    halt(0)
+    save([tmp_path / "n0"], tmp_path / "old")
+    nodes.launch(0)
+    nodes.await_workers(4)
+    nodes.run("team", "revoke", "a", token)
+    halt(0, 1, 2, 3)
+    put_back([tmp_path / "n0"], tmp_path / "old")
+    nodes.launch(0)
+    nodes.await_workers(1)
+    log = tmp_path / "jobs.log"
+    with log.open("wb") as file:
+        asking = nodes.start("jobs", env=nodes.environment | {"ESHUF_TOKEN": token}, stderr=file)
+    with asking:
+        wait_until(lambda: asking.poll() is not None or log.read_text(), "it says why it waits")
+        for index in 1, 2, 3:
+            nodes.launch(index)
+        assert asking.wait() != 0
+    assert "waits for a worker" in log.read_text()
+    assert ask().returncode != 0
+    assert nodes.json("team", "list")["teams"][0]["closed"]
+
+
+def test_a_restore_ends_the_administrators_signed_addresses(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=1)
+    cluster.run("dataset", "add", "text", "-", input=b"one\n")
+    job = cluster.shuffle("text")
+    at_coordinator, at_worker = signed_addresses(cluster, job)
+    cluster.run("backup", tmp_path / "backup")
+    lose_metadata(cluster)
+    cluster.run("restore", tmp_path / "backup")
+    anew = signed_addresses(cluster, job)[1]
+    assert cluster.request("GET", anew, headers={}).status == 200
+    at_worker = "/".join([*anew.split("/")[:3], *at_worker.split("/")[3:]])  # Its port is new.
+    for address in at_coordinator, at_worker:
+        assert cluster.request("GET", address, headers={}).status == 403
+
+
+def test_a_coordinator_that_missed_a_forced_start_accepts_no_revoked_token(start_cluster, tmp_path):
+    """It has missed the revocation too. Its member has that, and is kept when it returns."""
+    cluster = start_cluster(workers=1, coordinators=3)
+    team = add_team(cluster, "a")
+    disks = [process.dir for process in cluster.etcd[:2] + cluster.coordinators[:2]]
+    cluster.down()
+    save(disks, tmp_path / "old")
+    cluster.up()
+    absent = cluster.coordinators[2]
+    absent.pause()
+    cluster.run("team", "revoke", "a", team.token)
+    for process in cluster.workers[0], cluster.etcd[2]:
+        process.pause()
+    for process in cluster.etcd[:2] + cluster.coordinators[:2]:
+        process.kill()
+    put_back(disks, tmp_path / "old")
+    for member in cluster.etcd[:2]:
+        (member.dir / "resume-anyway").touch()
+    resumed = logged(cluster.folder, "etcd_resuming")
+    with cluster.start("cluster", "up", "--dir", cluster.folder) as starting:
+        wait_until(lambda: logged(cluster.folder, "etcd_resuming") == resumed + 2, "both start")
+        told = cluster.json("cluster", "status", "--dir", cluster.folder)["coordinators"][:2]
+        for coordinator in map(Process, told):
+            coordinator.pause()
+        absent.resume()
+        assert first_answer(lambda: status(team, f"http://{absent.address}/v1/jobs")) == 401
+        starting.kill()
+
+    cluster.etcd[2].kill()
+    cluster.up()
+    assert list(cluster.etcd[2].dir.glob("former-*/member/wal/*.wal"))
+    assert not list(cluster.etcd[0].dir.glob("former-*"))
+
+
+@pytest.mark.parametrize("second_is_empty", [False, True])
+def test_four_of_five_hosts_wait_for_the_only_one_that_has_a_write(
+    make_nodes, tmp_path, second_is_empty
+):
+    def halt(*indices):
+        members = [nodes.processes(index, "etcd")[0] for index in indices]
+        for index in indices:
+            nodes.running[index].kill()
+            nodes.running.pop(index).wait()
+        wait_until(lambda: not any(member.alive() for member in members), "they have ended")
+
+    nodes = make_nodes(named=5)
+    for index in range(5):
+        nodes.launch(index)
+    nodes.await_workers(5)
+    members = [nodes.processes(index, "etcd")[0] for index in range(5)]
+    wait_until(lambda: len(voters(members[0])) == 5, "five members vote")
+    halt(3, 4)
+    forgetful = [member.dir for member in members[1:3]]
+    for member in members[1:3]:
+        member.pause()
+    save(forgetful, tmp_path / "old")
+    for member in members[1:3]:
+        member.resume()
+    etcd_put(members[0], b"fact")
+    halt(0, 1, 2)
+    put_back(forgetful, tmp_path / "old")
+    if second_is_empty:
+        shutil.rmtree(forgetful[1])
+    log = tmp_path / "n1.log"
+    log.unlink()
+    for index in range(1, 5):
+        nodes.launch(index)
+    wait_until(lambda: "etcd_waiting" in log.read_text(), "they wait")
+    time.sleep(12)  # Longer than any wait that ends by itself.
+    nodes.launch(0)
+    assert all(etcd_has(member, b"fact") for member in members)
+
+
+def test_a_forced_start_repeats_drains_and_ends_maintenances(start_cluster, tmp_path):
+    cluster = start_cluster(workers=2, coordinators=1)
+    cluster.run("dataset", "add", "text", "-", input=b"one\n")
+    cluster.run("maintain", "worker-0", "--for", "1h")
+    cluster.etcd[2].kill()
+    cluster.run("maintain", "worker-0", "--for", "0s")
+    cluster.run("drain", "worker-1")
+    for member in cluster.etcd[:2]:
+        member.wipe()
+        (member.dir / "vote-empty").touch()
+    cluster.up()
+
+    def states():
+        return [(w["draining"], w["maintained_until"]) for w in cluster.json("workers")["workers"]]
+
+    wait_until(lambda: states() == [(False, None), (True, None)], "both are as they last were")
+
+
+def test_a_file_that_no_start_needed_forces_no_later_one(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=1)
+    for member in cluster.etcd:
+        (member.dir / "resume-anyway").touch()
+    made = time.time()
+    wait_until(lambda: time.time() > made + 1, "a later second has begun")
+    team = add_team(cluster, "a")
+    assert all(etcd_has(member, b"catalog/team/a") for member in cluster.etcd)
+    cluster.etcd[2].pause()
+    for member in cluster.etcd[:2]:
+        member.kill()
+    resumed = logged(cluster.folder, "etcd_resuming")
+    with cluster.start("cluster", "up", "--dir", cluster.folder):
+        wait_until(
+            lambda: (
+                logged(cluster.folder, "etcd_waiting")
+                or logged(cluster.folder, "etcd_resuming") > resumed
+            ),
+            "they decide",
+        )
+        cluster.etcd[2].resume()
+    assert first_answer(lambda: status(team)) == 200
