@@ -261,7 +261,7 @@ class EtcdMember {
       // No coordinator then still trusts what it has found before this member stopped.
       co_await host_->Sleep(std::max<Duration>(began_ + kTrustFor - host_->Now(), 0s));
     }
-    if (start == EtcdStart::kVoteEmpty) co_return co_await VoteEmpty(is_forced);
+    if (start == EtcdStart::kVoteEmpty) co_return co_await VoteEmpty();
     // A log here is of a founding that came to nothing, or is damaged near its start.
     if (start == EtcdStart::kFound) SetDataAside(kOfAnotherCluster);
     NoteStart();
@@ -284,7 +284,7 @@ class EtcdMember {
     co_return co_await EtcdMembersAgree(others);
   }
 
-  Task<std::vector<std::string>> VoteEmpty(bool is_forced) {
+  Task<std::vector<std::string>> VoteEmpty() {
     const auto survivor = std::ranges::find_if(members_, [](const MemberView& member) {
       return member.state == MemberState::kLeaderless && !member.learner;
     });
@@ -294,8 +294,7 @@ class EtcdMember {
       disk_->Remove(kVoteEmptyFile);
       throw Error(ErrorKind::kConflict, "this member had been removed, so it has no vote to give");
     }
-    Say("etcd_voting_empty", is_forced ? "as told; whatever no surviving member holds is lost"
-                                       : "since the surviving members hold every write");
+    Say("etcd_voting_empty", "as told; whatever no surviving member holds is lost");
     co_return urls;
   }
 

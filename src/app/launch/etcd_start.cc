@@ -28,34 +28,15 @@ bool MayFound(Members members, size_t self) {
          Count(members, MemberState::kLeaderless) > 0;
 }
 
-// While a member rejoins, a write needs two voters of two, or three of four. So a survivor has each
-// even though the survivors are no quorum. One that has yet to serve may be replaying its log, and
-// list the voters of any earlier time.
-bool SurvivorsHoldEveryWrite(Members members) {
-  size_t survivors = 0;
-  size_t emptied = 0;
-  for (const MemberView& member : members) {
-    const bool runs = member.state == MemberState::kLeaderless;
-    if (!runs && !IsNew(member)) return false;
-    if (member.voteless) continue;
-    if (runs && (!member.has_served || member.learner)) return false;
-    ++(runs ? survivors : emptied);
-  }
-  return survivors > 0 && survivors == emptied;
-}
-
 // Every log that is left must run in etcd, and be too few for a quorum. Members go one at a time,
 // since two that are starting would wait for each other's answers.
 bool MayVoteEmpty(Members members, size_t self) {
   const size_t learners = std::ranges::count_if(members, &MemberView::learner);
   const size_t survivors = Count(members, MemberState::kLeaderless) - learners;
   const size_t without_vote = learners + std::ranges::count_if(members, IsNew);
-  const bool loses_nothing = SurvivorsHoldEveryWrite(members);
-  const auto may_vote = [&](const MemberView& member) {
-    return loses_nothing ? !member.log && IsNew(member) && !member.voteless : member.may_vote_empty;
-  };
-  const bool its_turn = std::ranges::find_if(members, may_vote) == members.begin() + self &&
-                        std::ranges::none_of(members.subspan(self + 1), &MemberView::about_to_vote);
+  const bool its_turn =
+      std::ranges::find_if(members, &MemberView::may_vote_empty) == members.begin() + self &&
+      std::ranges::none_of(members.subspan(self + 1), &MemberView::about_to_vote);
   return its_turn && survivors > 0 && survivors < Majority(members) &&
          survivors + without_vote == members.size();
 }
@@ -128,7 +109,7 @@ bool MayFollow(const MemberView& other, const MemberView& self) {
 }
 
 bool MayLoseWrites(EtcdStart start, Members members) {
-  return (start == EtcdStart::kVoteEmpty && !SurvivorsHoldEveryWrite(members)) ||
+  return start == EtcdStart::kVoteEmpty ||
          (start == EtcdStart::kResume && !AnswersHoldEveryWrite(members));
 }
 

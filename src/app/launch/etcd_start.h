@@ -29,8 +29,6 @@ struct MemberView {
   MemberState state = MemberState::kAway;
   uint64_t cluster = 0;      // The cluster id in the member's log, or 0 if unknown.
   bool learner = false;      // The member runs, and some member lists it without a vote.
-  bool voteless = false;     // Some member runs, and none lists this one as a voter.
-  bool has_served = false;   // The member runs, and has been in a quorum since it started.
   bool other_hosts = false;  // The member was started with another list of hosts.
   bool restored = false;     // The member's quorum has restored a backup since our last write.
 
@@ -70,7 +68,7 @@ bool MayFollow(const MemberView& other, const MemberView& self);
 // For `members[self]`, which is waiting. `steady_for` is how long as many members have been away.
 EtcdStart ChooseEtcdStart(std::span<const MemberView> members, size_t self, Duration steady_for);
 
-// Whether only an operator's word allows this start of a member.
+// Whether only an operator's word allows this start.
 bool MayLoseWrites(EtcdStart start, std::span<const MemberView> members);
 
 }  // namespace eshuf

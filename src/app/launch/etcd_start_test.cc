@@ -80,22 +80,6 @@ TEST(EtcdStart, FourOfFiveWaitForTheFifthAndThenStartWithTheLongestLogAmongThree
   EXPECT_EQ(choices, (std::vector{kResume, kResume, kWait, kWait, kResume}));
 }
 
-TEST(EtcdStart, EmptyMemberVotesUnaskedWhereEveryWriteNeededASurvivor) {
-  const MemberView survivor{.state = MemberState::kLeaderless, .has_served = true};
-  const MemberView rejoining{.state = MemberState::kWaiting, .voteless = true};
-  for (const std::vector<MemberView>& members :
-       {std::vector{kBlank, survivor, rejoining},
-        std::vector{kBlank, kBlank, survivor, survivor, rejoining}}) {
-    EXPECT_EQ(Choose(members), kVoteEmpty);
-    EXPECT_FALSE(MayLoseWrites(kVoteEmpty, members));
-    EXPECT_NE(ChooseEtcdStart(members, members.size() - 1, 1h), kVoteEmpty);
-  }
-  EXPECT_EQ(Choose({kBlank, survivor, kBlank}, 1h), kWait);
-  EXPECT_EQ(Choose({kBlank, kLeaderless, rejoining}, 1h), kWait);
-  EXPECT_EQ(Choose({kBlank, survivor, {.voteless = true}}, 1h), kWait);
-  EXPECT_EQ(Choose({kBlank, kBlank, kBlank, survivor, rejoining}, 1h), kWait);
-}
-
 TEST(EtcdStart, EmptyMemberVotesOnlyWhenToldToAndThereIsNoOtherWay) {
   const MemberView told{.state = MemberState::kWaiting, .may_vote_empty = true};
   EXPECT_EQ(Choose({told, told, kLeaderless}), kVoteEmpty);

@@ -50,14 +50,12 @@ json WaitingReply(const MemberView& self, const Settings& settings,
 Task<> EtcdSurvey::Update() {
   last_failure_ = "all have answered";
   learner_urls_.clear();
-  voter_urls_.clear();
   co_await ForEach(*host_, members_.size(), members_.size(),
                    [this](size_t member) { return Probe(member); });
   for (size_t member = 0; member < members_.size(); ++member) {
-    const std::string url = EtcdUrl(settings_->etcd[member], kEtcdPeerPort);
     members_[member].learner =
-        members_[member].state == MemberState::kLeaderless && learner_urls_.contains(url);
-    members_[member].voteless = !voter_urls_.empty() && !voter_urls_.contains(url);
+        members_[member].state == MemberState::kLeaderless &&
+        learner_urls_.contains(EtcdUrl(settings_->etcd[member], kEtcdPeerPort));
   }
 }
 
@@ -75,13 +73,6 @@ Task<> EtcdSurvey::Probe(size_t member) {
 }
 
 Task<MemberView> EtcdSurvey::ViewOf(size_t member) {
-  // A member answers on this port only once it has been in a quorum. Only an empty one needs that.
-  const std::string client_url = EtcdUrl(settings_->etcd[member], kEtcdClientPort);
-  const HttpRequest version{.method = "GET", .path = "/version"};
-  const bool has_served =
-      !members_[self_].log && members_[member].state == MemberState::kLeaderless &&
-      !members_[member].learner &&
-      (co_await Try(etcd_->http.Send(client_url, version, kEtcdProbeTimeout))).ok();
   const HttpResponse response = co_await AskForMembers(member);
   const json reply = json::parse(response.body, nullptr, false);
   const std::string hosts = HostListOf(settings_->etcd);
@@ -92,13 +83,13 @@ Task<MemberView> EtcdSurvey::ViewOf(size_t member) {
   }
   const json listed = reply.is_array() ? reply : json::array();
   for (const json& each : listed) {
-    (each.value("isLearner", false) ? learner_urls_ : voter_urls_).insert(PeerUrlOf(each));
+    if (each.value("isLearner", false)) learner_urls_.insert(PeerUrlOf(each));
   }
   const std::string named = HostListOfMember(listed, settings_->etcd[member]);
   MemberView view{.state = MemberState::kLeaderless,
                   .cluster = ClusterOf(response),
-                  .has_served = has_served,
                   .other_hosts = !named.empty() && named != hosts};
+  const std::string client_url = EtcdUrl(settings_->etcd[member], kEtcdClientPort);
   if (co_await EtcdMemberVotes(etcd_->gateway, client_url)) {
     view.state = MemberState::kInQuorum;
     // The first list may be from while etcd replayed its log, and found one member after another.

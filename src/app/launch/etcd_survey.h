@@ -52,8 +52,7 @@ class EtcdSurvey {
   std::span<MemberView> members_;
   size_t self_;
   std::filesystem::path folder_;
-  std::set<std::string> learner_urls_;  // As any running member lists them. So are the next.
-  std::set<std::string> voter_urls_;
+  std::set<std::string> learner_urls_;                  // As any running member lists them.
   std::map<size_t, std::set<std::string>> milestones_;  // By member.
   std::string last_failure_;
 };
