@@ -18,6 +18,7 @@ One key holds the last *milestone* of the latest 64 runs, and a *generation* tha
 because a restore cannot know the last one. A wrong clock can only close the teams once more. A signed address has its generation in it, so it ends with that, for the administrator too.
 
 A withdrawal is answered once its milestone is in the coordinator's folder and those of most live workers, or after 2 s. Other changes get theirs within a second, and the workers within five more.
+A worker that is late, just back or on a stalling disk is spared those: on simulated disks of 5 s a call, two such writes made a job give way in half of the seeds.
 
 ## Before the first request
 

@@ -40,6 +40,9 @@ def test_lost_metadata_answers_503_until_it_is_restored(start_cluster, tmp_path,
         answer = cluster.request("POST", path, body)
         assert (answer.status, b"eshuf restore" in answer.body) == (503, True)
     restore_and_confirm(cluster, tmp_path / "backup")
+    assert {cluster.request("GET", url, headers={}).status for url in signed} == {403}
+    signed = [urlsplit(who.json("urls", job)["urls"][0]).path for who in (team, cluster)]
+    signed += [team.request("GET", url).headers["location"] for url in signed]
     assert max(statuses()) < 400
 
 

@@ -7,7 +7,7 @@ import time
 import pytest
 from nodes import etcd_has, etcd_put, voters
 from open_bugs import within
-from restoring import confirm_teams, lose_metadata
+from restoring import confirm_teams, drained, lose_metadata, lose_metadata_while_off
 
 from harness import Process, add_team, logged, wait_until
 
@@ -234,3 +234,32 @@ def test_a_file_that_no_start_needed_forces_no_later_one(start_cluster):
         )
         cluster.etcd[2].resume()
     assert first_answer(lambda: status(team)) == 200
+
+
+def test_workers_that_start_after_a_restore_commit_no_cancelled_job_and_stay_drained(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster(workers=2, coordinators=1)
+    cluster.run("dataset", "add", "text", "-", input=b"one\n")
+    run = "text", "--seed=1", "--keep-last=1"
+    kept = cluster.shuffle(*run)
+    for worker in cluster.workers:
+        worker.pause()
+    cancelled = cluster.json("submit", *run, "--epoch=1")["job"]
+    cluster.run("backup", tmp_path / "backup")
+    cluster.run("cancel", cancelled)
+    for worker in cluster.workers:
+        worker.resume()
+    cluster.run("drain", "worker-1", "--wait")
+    end = (int(cancelled, 16) + 1).to_bytes(8, "little")
+    files = [worker.dir / "finished" for worker in cluster.workers]
+    wait_until(lambda: all(f.exists() and end in f.read_bytes() for f in files), "they remember")
+    wait_until(lambda: all(worker.marks() for worker in cluster.workers), "the drain too")
+
+    lose_metadata_while_off(cluster, cluster.workers)
+    cluster.run("restore", tmp_path / "backup")
+    for worker in cluster.workers:
+        worker.resume()
+    wait_until(lambda: status(cluster, f"/v1/jobs/{cancelled}") == 404, "it is removed again")
+    assert cluster.run("cat", kept) == b"one\n"
+    wait_until(lambda: drained(cluster) == ["worker-1"], "the drain is repeated")

@@ -19,6 +19,7 @@
 #include "cluster/coordinator/replicas/overdue.h"
 #include "cluster/coordinator/replicas/room_for_copies.h"
 #include "cluster/coordinator/replicas/survey.h"
+#include "cluster/coordinator/restore/removed_jobs.h"
 #include "cluster/coordinator/source/open_cache.h"
 #include "cluster/coordinator/source/reread.h"
 #include "cluster/coordinator/source/stretches.h"
@@ -223,6 +224,7 @@ class JobDriver {
 
   Task<> ShuffleAndCommit(JobStart start) {
     CoordinatorContext& coordinator = *coordinator_;
+    may_be_revived_ = may_be_revived_ && start.inputs.empty();  // Or it was submitted just now.
     usual_rights_ = co_await ReadUsualRights(*host_, coordinator.catalog.meta, job_);
     bool has_rights = usual_rights_.has_value();
     if (!has_rights) co_await RequireOpenInputs();
@@ -324,6 +326,8 @@ class JobDriver {
     if (has_source) co_await coordinator_->documents.mirrors().Keep(document, /*vital=*/false);
     const auto check_roots = [&] { return RequireRootsOfAll(*coordinator_, job_, spec); };
     co_await Persist<void>(check_roots, Duration::max());
+    const auto ask_workers = [&] { return RemoveIfItHadEnded(*coordinator_, JobId(job_.id())); };
+    if (may_be_revived_) co_await Persist<void>(ask_workers, Duration::max());
     const auto point = [&](Record& job) {
       job.set_has_source(has_source);
       *job.mutable_document() = document;
@@ -424,6 +428,7 @@ class JobDriver {
   Instant began_;
   Duration index_timeout_ = 2 * kDeadAfter;  // It grows once there is work to lose.
   std::optional<Conditions> usual_rights_;   // As they were read at the start.
+  bool may_be_revived_ = true;
   Judgement judged_;
   uint64_t counts_copies_ = 0;  // 1 during JudgeCopies.
   uint64_t exchanged_in_ = 0;   // The membership's generation when the last segment had been made.

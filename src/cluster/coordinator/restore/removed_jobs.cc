@@ -166,6 +166,17 @@ Task<bool> RemoveRevivedJobs(CoordinatorContext& coordinator, MetaStore& meta, s
   co_return co_await RemoveSome(coordinator, meta, revived, team);
 }
 
+// One worker is believed, since no epoch is lost with an unfinished job.
+Task<> RemoveIfItHadEnded(CoordinatorContext& coordinator, JobId job) {
+  if (co_await coordinator.gatekeeper.Generation() == 0) co_return;
+  Exchange exchange{.live = {job}};
+  const std::vector<Contact> workers = co_await LiveWorkers(coordinator.fleet.membership);
+  co_await ExchangeWithAll(coordinator.fleet, workers, exchange);
+  const std::set<JobId> revived = JobsIn(exchange.revived);
+  const std::string of_any_team;
+  co_await RemoveSome(coordinator, coordinator.catalog.meta, revived, of_any_team);
+}
+
 Task<> RemovedJobs::CatchUp(CoordinatorContext& coordinator) {
   Catalog& catalog = coordinator.catalog;
   const std::optional<MetaEntry> freed = co_await catalog.meta.Get(keys::Of(keys::kFreed));

@@ -25,6 +25,10 @@ Task<std::set<JobId>> FindRevivedJobs(CoordinatorContext& coordinator);
 // must be called again for the rest.
 Task<bool> RemoveRevivedJobs(CoordinatorContext& coordinator, MetaStore& meta, std::string team);
 
+// For an unfinished job that is about to commit. Metadata that went back may have revived it, and
+// the very workers that ran it may know better. Its commit could have --keep-last remove an epoch.
+Task<> RemoveIfItHadEnded(CoordinatorContext& coordinator, JobId job);
+
 class RemovedJobs {
  public:
   // Asks and tells each worker that has started, or has missed the end of an owner.

@@ -16,6 +16,14 @@ namespace {
 // A cluster goes on without so many machines by default, so none waits for so few.
 constexpr uint32_t kMachinesDispensable = 2;
 
+// Such a worker's disk is spared all but withdrawals. That of one that was away shows its state
+// only after a test.
+bool MayBeStrained(const Member& worker, Instant now) {
+  const bool is_just_back = worker.steady_since > worker.first_heard + kHeartbeatInterval &&
+                            now - worker.steady_since < 2 * kDiskTestMax;
+  return worker.late() || is_just_back || worker.disk_stalls.stalled_lately();
+}
+
 struct Answers {
   size_t asked = 0;
   size_t ended = 0;
@@ -195,6 +203,7 @@ Task<> RollbackWatch::Spread(pb::Milestone latest, bool awaits_workers) {
     if (!worker.live || !Supersedes(latest, known) || !milestones_held_.contains(TextOf(known))) {
       continue;
     }
+    if (!awaits_workers && MayBeStrained(worker, host_->Now())) continue;
     ++answers->asked;
     telling_.Spawn(Tell(coordinator_->fleet.rpc, worker.peer(), news, answers));
   }
