@@ -6,7 +6,7 @@ import re
 
 import pytest
 import yaml
-from format_files import tar
+from format_files import tar, tfrecord
 
 from harness import new_name, write_records
 
@@ -25,6 +25,15 @@ def energon(parts=SPLITS, exclude=(), name="split.yaml", dump=yaml.dump):
 
 def both_labels(name, content):
     return {f"label={label}/{name}": content for label in ("neg", "pos")}
+
+
+def examples(*features):
+    def field(number, content):
+        return bytes([number << 3 | 2, len(content)]) + content
+
+    value = field(2, field(1, field(1, b"label")))
+    entries = b"".join(field(1, field(1, name.encode()) + value) for name in features)
+    return 2 * tfrecord(field(1, entries))
 
 
 ALL_TRAIN = {"train": list(SHARDS)}
@@ -53,6 +62,11 @@ CASES = [
     ("lost-partitions", both_labels("000000_0", b"1\x01one\n2\x01two\n"), 4),
     ("lost-partitions", both_labels("20240101_0a1b.gz", gzip.compress(JSON)), 4),
     ("lost-partitions", both_labels("part-00000-0a1b.c000.txt", b"one\ntwo\n"), 4),
+    ("lost-partitions", both_labels("0a1b-2c3d_1184_data.0.txt", b"one\ntwo\n"), 4),
+    ("lost-partitions", both_labels("a.txt", b"1\x01one\n"), 2),
+    ("lost-partitions", both_labels("a.txt", b"1|one\r\n2|two, three\r\n"), 4),
+    ("lost-partitions", both_labels("a.txt", JSON), 4),
+    ("lost-partitions", both_labels("a.tfrecord", examples("text", "labels")), 4),
     (
         "lost-partitions",
         {"n=1/a.tsv": b"1\t2\n", "n=__HIVE_DEFAULT_PARTITION__/a.tsv": b"3\t4\n"},
@@ -152,13 +166,20 @@ def test_naming_the_format_of_a_table_does_not_drop_its_partitions(eshuf, table,
         both_labels("a.csv", b'id,"Label"\r\n1,pos\r\n2,neg\r\n'),
         both_labels("a.jsonl", b'{"text": "one"}\n{"text": "two", "label" : "pos"}\n'),
         both_labels("000000_0", b'{"label": "pos"}\n{"label": "neg"}\n'),
-        both_labels("a.txt", b"one\ntwo\n"),
+        both_labels("a.tfrecord", examples("text", "label")),
     ],
 )
-def test_partitions_are_read_if_the_records_have_their_column_or_no_columns(table, shuffle, files):
+def test_partitions_are_read_if_the_records_have_their_column(table, shuffle, files):
     result = shuffle(table(files))
     assert result["records"] == 4
     assert "lack" not in str(result["header_notes"])
+
+
+@pytest.mark.parametrize("text", [b"one\ntwo\n", b"Yes, one.\nTwo, or three, perhaps.\n"])
+def test_folders_of_plain_text_are_read_with_a_note_on_their_names(table, shuffle, text):
+    result = shuffle(table(both_labels("a.txt", text)))
+    assert result["records"] == 4
+    assert "`label`" in result["header_notes"][0]
 
 
 def test_one_partition_is_read_with_a_note_on_its_column(table, shuffle):

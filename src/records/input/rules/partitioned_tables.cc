@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string/split.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <map>
 #include <set>
@@ -30,11 +31,45 @@ bool IsTextTable(const pb::Format& format) {
          format.extension() == "tsv";
 }
 
-// Hive, Athena and Hadoop give a table's text no extension, and Spark's is `part-N.txt`.
-bool IsTextOfTable(const pb::Format& format, std::string_view path) {
-  if (IsTextTable(format)) return true;
-  return format.name() == "lines" &&
-         (ExtensionOf(path).empty() || LastComponent(path).starts_with("part-"));
+// Besides Parquet, which gains the columns of its folders, these are what writers of tables make.
+bool MayHoldTable(const pb::Format& format) {
+  return IsTextTable(format) || format.name() == "lines" || format.name() == "tfrecord";
+}
+
+// Hive, Athena and Hadoop give a table's text no extension. Spark's is `part-N.txt`, and Impala's
+// `ID_data.N.txt`.
+bool IsNamedLikeTable(std::string_view path) {
+  const std::string_view name = LastComponent(path);
+  return ExtensionOf(path).empty() || name.starts_with("part-") || boost::contains(name, "_data.");
+}
+
+std::string SampleOf(pb::InputFile file) {
+  file.set_accepted(true);  // Damage is for the file's reader to judge.
+  return FirstBytesOf(file, kSampleBytes);
+}
+
+// Whether the lines are JSON objects, or have Hive's separator, or all have equally many of
+// another.
+bool HasFields(std::string_view sample) {
+  if (sample.size() == kSampleBytes) sample = sample.substr(0, sample.rfind('\n'));
+  std::vector<std::string> lines;
+  boost::split(lines, sample, boost::is_any_of("\r\n"));
+  std::erase(lines, "");
+  if (lines.empty()) return false;
+  if (boost::contains(lines.front(), "\x01") || lines.front().starts_with('{')) return true;
+  return std::ranges::any_of(std::string_view("\t,;|"), [&](char separator) {
+    const auto in_first = std::ranges::count(lines.front(), separator);
+    return lines.size() > 1 && in_first > 0 &&
+           std::ranges::all_of(lines, [&](const std::string& line) {
+             return std::ranges::count(line, separator) == in_first;
+           });
+  });
+}
+
+// In an Example, a feature's name is the first field of an entry, and its value the second.
+bool HasFeature(std::string_view sample, std::string_view key) {
+  return boost::icontains(sample,
+                          fmt::format("\x0a{:c}{}\x12", static_cast<char>(key.size()), key));
 }
 
 // Hive writes the keys of folders in lower case, whatever the column is called.
@@ -64,13 +99,13 @@ bool HasJsonKey(std::string_view sample, std::string_view key) {
   return false;
 }
 
-bool HasColumn(const pb::Format& format, pb::InputFile file, std::string_view key) {
+bool HasColumn(const pb::Format& format, const pb::InputFile& file, std::string_view key) {
+  if (format.name() == "tfrecord") return HasFeature(SampleOf(file), key);
   if (format.name() != "jsonl" && format.name() != "lines") {
     return !format.header().empty() &&
            NamesColumn(format.header(), Dialect::Parse(format.name()), key);
   }
-  file.set_accepted(true);  // Damage is for the file's reader to judge.
-  const std::string sample = FirstBytesOf(file, kSampleBytes);
+  const std::string sample = SampleOf(file);
   const size_t first = sample.find_first_not_of(kBlanks);
   if (first == std::string::npos) return true;
   // TSV, and any table without an extension, is taken for lines until the user names its format.
@@ -85,16 +120,23 @@ struct FolderColumn {
   const pb::InputFile* last = nullptr;
   bool names_splits = true;
   bool within_table = false;  // Or else far above what was given.
+  bool has_table_names = false;
 };
 
-// The columns that the folders hold and the records of text lack, by their keys.
+// Plain text is often sorted into folders such as `lang=en/`, and has no columns to lose.
+bool IsPlainText(const pb::Format& format, const FolderColumn& column) {
+  return format.name() == "lines" && !IsTextTable(format) && !column.has_table_names &&
+         !HasFields(SampleOf(*column.first)) && !HasFields(SampleOf(*column.last));
+}
+
+// The columns that the folders hold and the records lack, by their keys.
 std::map<std::string, FolderColumn> LostColumns(std::span<const std::string> paths,
                                                 const Inputs& inputs) {
+  if (!MayHoldTable(inputs.format)) return {};
   const Roots roots(paths);
   std::map<std::string, FolderColumn> columns;
   for (const pb::InputFile& file : inputs.files) {
     if (file.shard() || file.stream() || file.path().find('=') == std::string::npos) continue;
-    if (!IsTextOfTable(inputs.format, file.path())) continue;
     const size_t root_bytes = roots.Of(file.path()).size();
     for (auto folder = FolderOf(file.path()); !folder.empty(); folder = FolderOf(folder)) {
       const std::optional<Partition> partition = PartitionOf(folder);
@@ -104,6 +146,7 @@ std::map<std::string, FolderColumn> LostColumns(std::span<const std::string> pat
       column.within_table |= folder.size() > root_bytes;
       if (!partition->value || file.size() == 0) continue;
       column.names_splits &= IsSplitName(*partition->value);
+      column.has_table_names |= IsNamedLikeTable(file.path());
       column.last = &file;
       if (column.first == nullptr) column.first = &file;
     }
@@ -121,6 +164,7 @@ std::map<std::string, FolderColumn> LostColumns(std::span<const std::string> pat
 void RefuseLostColumns(const Evidence& evidence, size_t values_min) {
   for (const auto& [key, column] : LostColumns(evidence.paths, *evidence.inputs)) {
     if (column.names.size() < values_min || column.names_splits) continue;
+    if (IsPlainText(evidence.inputs->format, column)) continue;
     throw BrokenRule(
         "the column `{}` seems to be only in the names of partitions, such as {}/, so the "
         "shuffled records would lose it. Write the table with that column in its files, or as "
@@ -134,7 +178,7 @@ void RefuseLostColumns(const Evidence& evidence, size_t values_min) {
 // A writer that is told to append leaves the earlier folders where they are.
 void CheckOnePartitioning(const Evidence& evidence) {
   const pb::Format& format = evidence.inputs->format;
-  if (!IsParquet(format) && !IsTextTable(format) && format.name() != "lines") return;
+  if (!IsParquet(format) && !MayHoldTable(format)) return;
   struct Entry {
     std::string
         key;  // Of the partition that leads to the file. Empty if the file lies right there.
