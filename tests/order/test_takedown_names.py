@@ -267,12 +267,24 @@ def test_a_folder_without_fingerprints_is_followed_only_if_nothing_can_come_back
     next_one = "shuffle", "web", "--seed=1", "--epoch=1", "--after=./e0", "-o"
     eshuf.run(*next_one, "expected", cwd=tmp_path)
     (tmp_path / "e0/_sources").unlink()  # 0.5.0 wrote none.
-    is_unproven = repeat < 1 and by != "content"
+    is_unproven = repeat < 1
     if is_unproven:
         assert "--same-sources" in eshuf.fail(*next_one, "e1", cwd=tmp_path)
     eshuf.run(*next_one, "e1", *["--same-sources"] * is_unproven, cwd=tmp_path)
     assert [*open_folder(tmp_path / "e1")] == [*open_folder(tmp_path / "expected")]
     assert (tmp_path / "e1/_sources").exists()
+
+
+def test_a_folder_without_fingerprints_hides_no_change_among_the_records_to_come(eshuf, tmp_path):
+    (tmp_path / "web").write_text(lines("web", 100))
+    common = "shuffle", "web", "--seed=1", "--repeat=0.5"
+    eshuf.run(*common, "-o", "e0", cwd=tmp_path)
+    (tmp_path / "e0/_sources").unlink()
+    used = (tmp_path / "e0/shard-00000.txt").read_text().splitlines(keepends=True)
+    records = lines("web", 100).splitlines(keepends=True)
+    (tmp_path / "web").write_text("".join(x if x in used else used[0] for x in records))
+    refusal = eshuf.fail(*common, "--epoch=1", "--after=./e0", "-o", "e1", cwd=tmp_path)
+    assert "--same-sources" in refusal
 
 
 def test_a_later_phase_does_not_take_a_new_version_in_silence(cluster, name):

@@ -96,18 +96,16 @@ void TraceFolder(const Manifest& manifest, const Inputs& inputs, uint64_t memory
 void RequireProvableSources(const Manifest& manifest, std::string_view folder) {
   const pb::Mixture& mix = manifest.mix;
   if (SourcesText(mix)) return;
-  const bool holds_out_by_place = HoldsOut(mix) && !mix.holdout_by_content();
   for (size_t index = 0; const pb::Mixture::Source& source : mix.sources()) {
     ++index;
-    const uint64_t excluded = source.excluded().records();
-    const bool leaves_out_by_place = holds_out_by_place || excluded > 0;
     const bool is_audited_whole = source.repeat() >= kBillion && source.stops().empty();
-    if (!leaves_out_by_place || is_audited_whole || excluded == source.records()) continue;
-    throw Error(ErrorKind::kInvalid,
-                "{} has only a part of its input {} and no file {}, which eshuf 0.5.0 and earlier "
-                "did not write. If that input has changed elsewhere, excluded or held-out records "
-                "would come back. Add --same-sources if you know that it is unchanged",
-                folder, index, kSourcesName);
+    if (is_audited_whole || source.excluded().records() == source.records()) continue;
+    throw Error(
+        ErrorKind::kInvalid,
+        "{} has only a part of its input {} and no file {}, which eshuf 0.5.0 and earlier "
+        "did not write. If that input has changed elsewhere, records that were used, "
+        "excluded or held out could come back. Add --same-sources if you know that it is unchanged",
+        folder, index, kSourcesName);
   }
 }
 

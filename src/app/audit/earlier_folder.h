@@ -17,7 +17,7 @@ void TraceFolder(const Manifest& manifest, const Inputs& inputs, uint64_t memory
                  EarlierEpoch& earlier);
 
 // An audit sees only the records that a folder took. Throws kInvalid if the folder has no
-// fingerprints, and a change among the other records could undo an exclusion or a holdout.
+// fingerprints, and a change among the other records would go unseen.
 void RequireProvableSources(const Manifest& manifest, std::string_view folder);
 
 }  // namespace eshuf

@@ -67,13 +67,22 @@ struct Loaded {
   [[nodiscard]] bool fills_its_blocks() const { return around().records == file().records(); }
 };
 
+Error Refusal(const Listed& first, const Listed& second, std::string_view path, bool is_certain) {
+  return Error(ErrorKind::kInvalid,
+               "datasets {} and {} were both loaded from {}{} its records would come twice. Leave "
+               "one out. To take both, add --several-sets (several_sets in HTTP and Python), or "
+               "give a weight or a repeat for each",
+               first.name, second.name, path,
+               is_certain ? ", so" : ", with as many records. Unless that file had changed,");
+}
+
 // For two loads of one path with equal counts of records and no common identity. The path may have
-// held other data, or the same data written again. If neither the digests nor the identities show
-// a difference, as for small files that 0.5.0 or earlier loaded, the file counts as the same.
-bool IsSameFile(const Loaded& one, const Loaded& other) {
-  if (one.around() == other.around()) return true;
-  if (one.fills_its_blocks() && other.fills_its_blocks()) return false;
-  return one.file().identity() == 0 || other.file().identity() == 0;
+// held other data, or the same data written again. A block that differs shows which only if it has
+// no other file's records.
+void RefuseUnlessChanged(const Loaded& first, const Loaded& second, std::string_view path) {
+  const bool is_same = first.around() == second.around();
+  if (!is_same && first.fills_its_blocks() && second.fills_its_blocks()) return;
+  throw Refusal(*first.in, *second.in, path, is_same);
 }
 
 void RefuseWithin(std::vector<Listed>& set) {
@@ -86,19 +95,15 @@ void RefuseWithin(std::vector<Listed>& set) {
       if (!file.working_folder().empty()) folder = file.working_folder();
       const std::string path = FullPathOf(file, folder);
       if (path.empty() || file.records() == 0) continue;
-      const Listed* first = &listed;
-      if (file.identity() != 0) first = by_identity.emplace(file.identity(), first).first->second;
+      if (file.identity() != 0) {
+        const Listed* first = by_identity.emplace(file.identity(), &listed).first->second;
+        if (first != &listed) throw Refusal(*first, listed, path, /*is_certain=*/true);
+      }
       const size_t key = std::hash<std::string>()(fmt::format("{}:{}", file.records(), path));
-      for (auto [at, end] = by_path.equal_range(key); at != end && first == &listed; ++at) {
-        if (at->second.in != &listed && IsSameFile(at->second, loaded)) first = at->second.in;
+      for (auto [at, end] = by_path.equal_range(key); at != end; ++at) {
+        if (at->second.in != &listed) RefuseUnlessChanged(at->second, loaded, path);
       }
       by_path.emplace(key, loaded);
-      if (first == &listed) continue;
-      throw Error(ErrorKind::kInvalid,
-                  "datasets {} and {} were both loaded from {}, so its records would come twice. "
-                  "Leave one out. To take both, add --several-sets (several_sets in HTTP and "
-                  "Python), or give a weight or a repeat for each",
-                  first->name, listed.name, path);
     }
   }
 }
