@@ -160,6 +160,7 @@ To understand the design, read the first entry of each group, in this order.
 | [prefetchers-behind-follow](prefetchers-behind-follow.md) | A wrapper that reads ahead is refused. A loop that does so itself cannot be seen. |
 | [packed-records](packed-records.md) | A model gets packed rows only after a trial has shown that it keeps their records apart. |
 | [a-runs-past](a-runs-past.md) | A match saves the mixtures and what was taken, so a resume works out nothing anew. |
+| [takedown-lines](takedown-lines.md) | A line from `locate` has its dataset's digest, which is checked and never stored. |
 | [a-trainers-place](a-trainers-place.md) | One frozen value replaced 15 fields, but a loader still had to guess which loop trains. *Superseded by [a-stated-place](a-stated-place.md).* |
 | [more-trainers](more-trainers.md) | Hugging Face's trainer is shown no length, records are packed by best fit, and JAX's processes compare too. |
 | [trainers-by-public-hooks](trainers-by-public-hooks.md) | A callback and a bookmark replaced the guesses at what a framework was doing. *Partly superseded by [a-stated-place](a-stated-place.md).* |

@@ -42,8 +42,8 @@ A check in the job's driver would not need that, but a dry run would then not sh
 | found | what was done |
 |---|---|
 | `--after` on a folder of 0.5.0 could still bring an excluded record back. | It is refused where the audit cannot see the whole source, unless `--same-sources` is given. Writing the folder again is no way out, since that may need every folder before it. Comparing the files' times would pass a source that was moved into place. |
-| A later phase of `mixture=` took `web-v2` without the exclusions of `web`. | It needs `new_sources`. Unlike `--after`, a dataset that is only partly used or held out by position does not ask for that. Changing datasets is what phases are for, and asking for it after such a holdout stopped a sound run in the tests. |
-| A file that was downloaded again between two loads has a new time, and so came twice. Two datasets of 0.5.0 from one temporary path with equal counts were refused. | Files of one path and count are now compared by the digests of the blocks around them. Small files share a block, so where that block differs, the identities still decide, and old datasets are still refused. |
+| A later phase of `mixture=` took `web-v2` without the exclusions of `web`. | It needs `new_sources`. Unlike `--after`, a dataset that is only partly used or held out by position does not ask for that. Changing datasets is what phases are for, and asking for it after such a holdout stopped a sound run in the tests. [It is asked for now](bugs/runs/renamed-source-leaves-the-holdout.md). |
+| A file that was downloaded again between two loads has a new time, and so came twice. Two datasets of 0.5.0 from one temporary path with equal counts were refused. | Files of one path and count are now compared by the digests of the blocks around them. Small files share a block, so where that block differs, the identities still decide, and old datasets are still refused. [Now all such are](bugs/runs/partly-rewritten-folder-comes-twice.md). |
 | Each request compared all files again. A dry run on 3,000 datasets of 30 files took 322 ms of the coordinators' CPU, against 85 ms in 0.5.0. | A coordinator remembers the sets that passed. Its first request still takes 450 ms and fetches each document, and three later ones took 55 to 105 ms, against 71 to 75 ms in 0.5.0. |
 
 The rule for forks without a name stays. Without it, a script of 0.5.0 with two forks loses the slower one's only epoch, [as it once did](bugs/runs/keep-last-removes-another-branch.md).

@@ -28,9 +28,10 @@ class Mixer {
   // Whether the source must be counted before any record can be taken.
   [[nodiscard]] bool NeedsCount(size_t source) const;
 
-  // Whether Count needs whole digests, and not only their sizes.
+  // Whether Count needs whole digests, and not only their sizes. Exclusions are checked against
+  // the records that they count, and must not stay in through an equal source.
   [[nodiscard]] bool NeedsHashes() const {
-    return request_.NeedsFingerprints() || ComparesSources();
+    return request_.NeedsFingerprints() || request_.exclude;
   }
 
   // Of the source's next records.
@@ -73,9 +74,6 @@ class Mixer {
     Digest read;
     Digest taken;  // Numbered as if it were the first source.
   };
-
-  // A record that is excluded from one source must not stay in through an equal one.
-  [[nodiscard]] bool ComparesSources() const { return request_.exclude && sources_.size() > 1; }
 
   NumberSets Resolve();
   void Number();

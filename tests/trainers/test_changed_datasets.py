@@ -64,6 +64,7 @@ def test_it_outlasts_stages_without_the_dataset(epochs, web, code, reload_web, b
 @pytest.mark.parametrize("named_by", ["the run", "a list", "a dict", "a pattern"])
 def test_it_covers_a_holdout_of_a_later_epoch(epochs, web, code, reload_web, named_by):
     phases = [{"datasets": [code]}, {"datasets": f"{web}*" if "pattern" in named_by else web}]
+    phases[1]["new_sources"] = True
     mixture = {"the run": phases.__getitem__, "a dict": dict(enumerate(phases))}
     options = BY_PLACE | {"mixture": mixture.get(named_by, phases)}
     datasets = [web, code] if named_by == "the run" else code
@@ -73,7 +74,8 @@ def test_it_covers_a_holdout_of_a_later_epoch(epochs, web, code, reload_web, nam
 
 
 def test_a_later_epochs_dataset_may_be_loaded_again_as_it_was(epochs, web, code, reload_web):
-    run = epochs(code, range(3), mixture=[{}, {}, {"datasets": [web]}], **BY_PLACE)
+    mixture = [{}, {}, {"datasets": [web], "new_sources": True}]
+    run = epochs(code, range(3), mixture=mixture, **BY_PLACE)
     next(run)
     reload_web(RECORDS)
     assert [epoch.number for epoch in run] == [1, 2]

@@ -44,7 +44,8 @@ def test_a_job_names_the_sources_of_records_larger_than_a_read(cluster, name, tm
     cluster.run("dataset", "add", name, source := write_records(tmp_path / "in.txt", lines))
     job = cluster.json("submit", name, "--seed=7", "--wait")["job"]
     assert texts(cluster, job, "10:14") == [lines[at][:-1].decode() for at in ORDER[10:14]]
-    origin = f"== 3: record {ORDER[3]} of {source}, which is {name}:{ORDER[3]}"
+    [digest] = cluster.json("submit", name, "--dry-run")["dataset_digests"]
+    origin = f"== 3: record {ORDER[3]} of {source}, which is {name}@digest={digest}:{ORDER[3]}"
     assert cluster.run("show", job, "3:4").decode() == f"{origin}\nline {ORDER[3]} \n"
     assert "100" in cluster.fail("show", job, "99:101")
 

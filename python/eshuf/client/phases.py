@@ -7,7 +7,7 @@ from typing import Any, NamedTuple, TypeAlias, TypedDict
 
 from eshuf.arguments import dataset_names
 from eshuf.client.series import Series
-from eshuf.client.submitting import as_json, union
+from eshuf.client.submitting import as_json, name_and_digest, union
 from eshuf.errors import NotFoundError, RefusedError
 from eshuf.match import (
     Fields,
@@ -77,6 +77,7 @@ class PhasedSeries(Series):
         self._found: dict[str, list[str]] = {}
         self._awaited: set[str] = set()  # Excluded names that a later epoch has.
         self._must_have_matched = False
+        self._has_looked_ahead = False
         super().__init__(post, fields, match, first)
 
     def __getstate__(self) -> Fields:
@@ -136,6 +137,9 @@ class PhasedSeries(Series):
         if self._holds_out_by_place():
             for name in self._foreseen_names():
                 self._note(name)
+            if not callable(self._mixtures) and not self._has_looked_ahead:
+                self._refuse_disguised_from(number + 1, match["digests"])
+                self._has_looked_ahead = True
         return match, not match["patterns"].keys() <= self._given.keys()
 
     def _note(self, name: str) -> str | None:
@@ -185,7 +189,7 @@ class PhasedSeries(Series):
         consumed = last.preview["consumed_after"]
         phase = self._phase(number := len(self._plans))
         fields = self._fields | phase | {"consumed": consumed}
-        has_new_sources = fields.pop("new_sources", False)
+        fields.pop("new_sources", None)
         patterns = list(filter(is_pattern, fields["datasets"]))
         if is_past and self._must_have_matched and not self._given.keys() >= set(patterns):
             raise ValueError(
@@ -197,8 +201,7 @@ class PhasedSeries(Series):
         preview = self._post_checked(fields | {"keep_last": None, "dry_run": True})
         if is_past:  # An earlier stage may have read it, and later epochs go on after that.
             require_same_records(self._noted, preview)
-        if not has_new_sources:
-            self._refuse_disguised(last.match["digests"], digests_in(preview))
+        self._refuse_disguised(number, phase, last.match["digests"], digests_in(preview))
         parts = partly_taken(preview)
         self._require_unchanged((name for name in parts if parts[name] not in consumed), preview)
         partly_used = {*last.match.get("partly_used", ()), *parts.values()}
@@ -212,21 +215,44 @@ class PhasedSeries(Series):
         }
         return _Plan(fields, preview, match)
 
-    def _refuse_disguised(self, earlier: dict[str, str], now: dict[str, str]) -> None:
+    def _refuse_disguised_from(self, first: int, earlier: dict[str, str]) -> None:
+        """So that a run does not stop halfway, this checks the later mixtures of a list as far as
+        their datasets are known."""
+        for number in range(first, _FORESEEN_MAX):
+            try:
+                phase = self._ask(number)
+            except ValueError:
+                return
+            names = phase.get("datasets", self.names)
+            if not self._digests.keys() >= set(names):
+                return
+            now = {name: self._digests[name] for name in names}
+            self._refuse_disguised(number, phase, earlier, now)
+            earlier = earlier | now
+
+    def _refuse_disguised(
+        self, number: int, phase: Fields, earlier: dict[str, str], now: dict[str, str]
+    ) -> None:
         """Only the user can tell a new dataset from a changed copy of one that is left out."""
         known, present = set(earlier.values()), set(now.values())
         unknown = [name for name, digest in now.items() if digest not in known]
-        if not unknown or known <= present:
+        if not unknown or known <= present or (self._fields | phase).get("new_sources"):
             return
-        listed = {self._note(name) for name, numbers in self._excluded.items() if numbers}
-        at_stake = listed - present
-        if missing := [name for name, digest in earlier.items() if digest in at_stake]:
-            raise RefusedError(
-                f"epoch {len(self._plans)} leaves out {', '.join(missing)[:500]}, of which records "
-                "are excluded. Those would come if a changed copy is among its new datasets: "
-                f"{', '.join(unknown)[:500]}. If they are other data, or you exclude records by "
-                'their new numbers, add `"new_sources": True` to that epoch\'s mixture'
-            )
+        was_due = number < self._settled  # Its holdout has been read, and its phase is the match's.
+        holds_out = self._holds_out_by_place() and not was_due
+        at_stake = (
+            known if holds_out else set(map(self._note, self._names_with_exclusions()))
+        ) - present
+        missing = [name for name, digest in earlier.items() if digest in at_stake]
+        if not missing or (was_due and self._ask(number).get("new_sources")):
+            return
+        raise RefusedError(
+            f"epoch {number} leaves out {', '.join(missing)[:500]}, of which records are "
+            f"{'held out by position' if holds_out else 'excluded'}. Those would come if a changed "
+            f"copy is among its new datasets: {', '.join(unknown)[:500]}. If they are other data, "
+            'or you exclude records by their new numbers, add `"new_sources": True` to that '
+            "epoch's mixture"
+        )
 
     def _phase(self, number: int) -> Fields:
         if number == len(self._phases):
@@ -259,8 +285,16 @@ class PhasedSeries(Series):
 
     def _excluded_by_digest(self, plan: _Plan) -> dict[str, list[int]]:
         by_digest: dict[str | None, list[list[int]]] = {}
-        for name, numbers in self._excluded.items():
+        for source, numbers in self._excluded.items():
+            name, listed = name_and_digest(source)
             digest = None if is_pattern(name) else self._note(name)
+            if listed and digest and listed != digest:
+                raise RefusedError(
+                    f"the exclusions of {source} count other records than {name} has now, whose "
+                    f"digest is {digest}, so they would hit the wrong ones. Put the earlier data "
+                    "back. Or remove those lines, and locate the records again in an epoch of the "
+                    f"present {name}"
+                )
             if digest not in plan.match["digests"].values() and not self._may_come(name):
                 raise RefusedError(
                     f"records of {name[:200]!r} are to be excluded, but that is none of the run's "

@@ -3,6 +3,7 @@
 import fnmatch
 from collections.abc import Callable, Iterable
 
+from eshuf.client.submitting import name_and_digest
 from eshuf.client.takings import Takings
 from eshuf.errors import RefusedError
 from eshuf.match import (
@@ -99,12 +100,15 @@ class Series:
     def _holds_out_by_place(self) -> bool:
         return bool(self._request.get("holdout")) and self._request.get("holdout_by") == "position"
 
+    def _names_with_exclusions(self) -> list[str]:
+        return [name_and_digest(source)[0] for source, numbers in self._excluded.items() if numbers]
+
     def _recall(self, match: Match) -> None:
         """A noted dataset may have changed, unless its records are left out by their places."""
         self._noted = match.get("noted", {})
         self._note_inputs(match.get("inputs", ()))
         self._partly_used.update(match.get("partly_used", ()))
-        listed = {_without_team(name) for name, numbers in self._excluded.items() if numbers}
+        listed = set(map(_without_team, self._names_with_exclusions()))
         self._digests = {
             name: digest
             for name, digest in self._noted.items()

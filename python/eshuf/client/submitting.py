@@ -8,6 +8,7 @@ import io
 import itertools
 import json
 import os
+import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from functools import cached_property
@@ -28,6 +29,7 @@ Recipe: TypeAlias = str | os.PathLike[str] | Mapping[str, Any]
 _EXCLUDED_MAX = 16_000_000
 _SHORT_LIST_MAX = 10_000  # The cluster finds longer ones by their hashes.
 _PART_NUMBERS = 40_000  # A request has at most 1 MiB. Each byte of a name counts as a number.
+_WITH_DIGEST = re.compile(r"(.*)@digest=([0-9a-fA-F]{16})", re.DOTALL)
 
 
 class _Numbers(list[int]):
@@ -55,7 +57,7 @@ def as_json(options: Mapping[str, Any]) -> Fields:
         elif name == "epoch":
             fields[name] = whole_number(fields[name], name)
     if fields.get("exclude") is not None:
-        fields["exclude"] = _by_source(fields["exclude"])
+        fields["exclude"] = _one_for_each_name(_by_source(fields["exclude"]))
         if sum(map(len, fields["exclude"].values())) > _EXCLUDED_MAX:
             raise ValueError(f"at most {_EXCLUDED_MAX} records may be excluded")
     if "after" in fields:
@@ -63,6 +65,30 @@ def as_json(options: Mapping[str, Any]) -> Fields:
     if fields.get("recipe") is not None:
         fields["recipe"] = _without_files(fields["recipe"])
     return fields
+
+
+def name_and_digest(source: str) -> tuple[str, str | None]:
+    """A list's SOURCE may give the digest of the records that its numbers count."""
+    found = _WITH_DIGEST.fullmatch(str(source))
+    return (found[1], found[2].lower()) if found else (source, None)
+
+
+def _one_for_each_name(excluded: Mapping[str, list[int]]) -> dict[str, list[int]]:
+    """Joins a name's plain lines to those with a digest, since a job has one hash for them all."""
+    by_name = defaultdict(list)
+    for source in excluded:
+        by_name[name_and_digest(source)[0]].append(source)
+    joined = {}
+    for name, sources in by_name.items():
+        versions = [each for each in sources if each != name] or [name]
+        if len({name_and_digest(each) for each in versions}) > 1:
+            raise ValueError(
+                f"the exclusions are of several versions of one source, {', '.join(versions)[:500]}"
+                ", whose records have other numbers. Keep only the lines of the present one, and "
+                "locate the other records again in one of its epochs"
+            )
+        joined[versions[0]] = union(*(excluded[each] for each in sources))
+    return joined
 
 
 def _by_source(excluded: Excluded) -> dict[str, _Numbers]:

@@ -153,16 +153,26 @@ class Batches:
     def position_of(self, place: Place) -> int:
         """Raises ValueError unless the place is in this epoch."""
         if not self.has(place):
-            rematched = self.epoch.match and place.match not in (None, self.epoch.match)
-            advice = ". If a pattern has matched anew, give `epochs` the `match`"
             raise ValueError(
                 f"the state is of the manifest {place.manifest}, not of this epoch's, "
                 f"{self.epoch.digest}: the data, seed, epoch or sequences differ"
-                + (advice if rematched else "")
+                + self._advice_on(place)
             )
         if not 0 <= place.consumed <= len(self.epoch) + place.overshoot:
             raise ValueError(f"{place.consumed} is no position in {len(self.epoch)} records")
         return min(place.consumed, len(self.epoch))
+
+    def _advice_on(self, place: Place) -> str:
+        if not (own := self.epoch.match):
+            return ""
+        if place.match and place.match.get("digests") not in ({}, own.get("digests")):
+            return ". If a pattern has matched anew, give `epochs` the `match`"
+        return (
+            ". If more records are excluded now, positions have moved. Finish this epoch with the "
+            "earlier exclusions. Or leave the records out at once: give `submit` the next epoch "
+            f'number, the new exclusions and after="JOB:{place.consumed}", where JOB is the '
+            "state's job. For sequences, `stop_at` gives that position"
+        )
 
     def read(self, consumed: int | None = None, every: int = 1) -> Iterator[Batch]:
         """This rank's slice of the global batch at `consumed`, and of every `every`-th after it.

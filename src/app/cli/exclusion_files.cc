@@ -118,7 +118,7 @@ std::optional<std::string> LineThatExcludes(const pb::InputFile& file,
   std::optional<std::string> found;
   Lines lines([&](std::string_view line) {
     const std::optional<ExcludedRecord> record = ParseExcludedRecord(line);
-    if (found || !record || !sources.contains(record->source)) return;
+    if (found || !record || !sources.contains(ListedSource::Parse(record->source).name)) return;
     found = fmt::format("{}:{}", record->source, record->number);
   });
   std::string head = FirstBytesOf(file, kHeadBytes);

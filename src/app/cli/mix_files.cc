@@ -192,11 +192,13 @@ void LookUpFolder(const LocalShuffleOptions& next, const Inputs& inputs, const M
   if (excluded == nullptr || !HasLongLists(manifest.mix)) return;
   // Those are inherited, also if their sources now rest or have other names.
   std::vector<NumberSet> unnamed = ExcludedOf(manifest.mix, earlier.long_lists);
+  const NumberSets named = ByName(*excluded);
   for (int index = 0; index < manifest.mix.sources_size(); ++index) {
-    if (excluded->contains(next.inputs.at(index))) unnamed[index] = {};
+    if (named.contains(next.inputs.at(index))) unnamed[index] = {};
   }
   std::erase_if(*excluded, [&](const auto& given) {
-    return std::ranges::count(next.inputs, given.first) == 0 && TakeEqual(unnamed, given.second);
+    return std::ranges::count(next.inputs, ListedSource::Parse(given.first).name) == 0 &&
+           TakeEqual(unnamed, given.second);
   });
 }
 

@@ -189,7 +189,7 @@ void LocateRange(const ReadArguments& arguments) {
   const nlohmann::json origins = FetchOrigins(cluster, arguments.job, arguments.range);
   if (arguments.as_exclusions) {
     for (const nlohmann::json& origin : origins) {
-      fmt::print("{}:{}\n", TextAt(origin, "dataset"), TextAt(origin, "record_in_dataset"));
+      fmt::print("{}\n", origin.at("exclusion").get<std::string>());
     }
     return;
   }
@@ -278,7 +278,7 @@ void AddReadCommands(CLI::App& app) {
   AddRangeOptions(*locate, arguments->range);
   locate
       ->add_flag("--exclusions", arguments->as_exclusions,
-                 "Print lines of SOURCE:NUMBER, as --exclude takes them")
+                 "Print lines for --exclude, which name each record and its dataset's digest")
       ->excludes("--json");
 
   add("urls", "Print signed addresses of a committed job's shards", PrintUrls)

@@ -107,9 +107,8 @@ std::string OriginOf(const nlohmann::json& record) {
     return fmt::format("record {} of {}", TextAt(record, "record_in_shard"),
                        TextAt(record, "shard"));
   }
-  return fmt::format("record {} of {}, which is {}:{}", TextAt(record, "record_in_file"),
-                     TextAt(record, "file"), TextAt(record, "dataset"),
-                     TextAt(record, "record_in_dataset"));
+  return fmt::format("record {} of {}, which is {}", TextAt(record, "record_in_file"),
+                     TextAt(record, "file"), TextAt(record, "exclusion"));
 }
 
 void Show(const ShowArguments& arguments) {

@@ -1,6 +1,7 @@
 #include "records/order/exclusions.h"
 
 #include <algorithm>
+#include <iterator>
 #include <optional>
 #include <utility>
 
@@ -12,6 +13,8 @@ namespace {
 
 constexpr uint64_t kLooseMax = 256 * kKiB;
 constexpr size_t kSourcesMax = 10'000;
+constexpr std::string_view kDigestMark = "@digest=";
+constexpr size_t kDigestDigits = 16;
 
 std::string_view Trimmed(std::string_view text) {
   const auto is_space = [](char c) { return c == ' ' || c == '\t' || c == '\r' || c == '\n'; };
@@ -46,6 +49,20 @@ NumberSet ListOf(const pb::Mixture::Source& source, const NumberSets& long_lists
 }
 
 }  // namespace
+
+ListedSource ListedSource::Parse(std::string_view text) {
+  const size_t mark = text.rfind(kDigestMark);
+  if (mark == std::string_view::npos) return {.name = text};
+  const std::string_view digits = text.substr(mark + kDigestMark.size());
+  const std::optional<uint64_t> fingerprint = ParseWholeNumber(digits, 16);
+  if (!fingerprint || digits.size() != kDigestDigits) return {.name = text};
+  return {.name = text.substr(0, mark), .fingerprint = fingerprint};
+}
+
+std::string ListedSource::Text() const {
+  if (!fingerprint) return std::string(name);
+  return fmt::format("{}{}{:0{}x}", name, kDigestMark, *fingerprint, kDigestDigits);
+}
 
 std::optional<ExcludedRecord> ParseExcludedRecord(std::string_view line) {
   const size_t colon = line.rfind(':');
@@ -100,10 +117,36 @@ void ExclusionReader::PackLoose() {
 
 NumberSets ExclusionReader::Finish() {
   PackLoose();
+  std::map<std::string_view, std::pair<ListedSource, std::vector<NumberSet>>> by_name;
+  for (auto& [text, source] : sources_) {
+    const ListedSource listed = ListedSource::Parse(text);
+    auto& [all, lists] = by_name[listed.name];
+    if (all.fingerprint && listed.fingerprint && all.fingerprint != listed.fingerprint) {
+      throw Error(ErrorKind::kInvalid,
+                  "the exclusions are of two versions of one source, {:.200} and {:.200}, whose "
+                  "records have other numbers. Keep only the lines of the present one, and locate "
+                  "the other records again in one of its epochs",
+                  all.Text(), text);
+    }
+    if (!all.fingerprint) all = listed;
+    std::ranges::move(std::exchange(source.sets, {}), std::back_inserter(lists));
+  }
   NumberSets sets;
-  for (auto& [name, source] : sources_)
-    sets[name] = NumberSet::Union(std::exchange(source.sets, {}));
+  for (auto& [name, each] : by_name)
+    sets[each.first.Text()] = NumberSet::Union(std::exchange(each.second, {}));
   return sets;
+}
+
+NumberSets ByName(const NumberSets& listed) {
+  NumberSets by_name;
+  for (const auto& [text, set] : listed) by_name.emplace(ListedSource::Parse(text).name, set);
+  return by_name;
+}
+
+bool HasFingerprints(const NumberSets& listed) {
+  return std::ranges::any_of(listed, [](const auto& each) {
+    return ListedSource::Parse(each.first).fingerprint.has_value();
+  });
 }
 
 NumberSets ByHash(const NumberSets& sets) {

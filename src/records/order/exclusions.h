@@ -22,6 +22,16 @@ namespace eshuf {
 inline constexpr uint64_t kExcludedMax = 16'000'000;
 inline constexpr uint64_t kShortListMax = 10'000;
 
+// A list's SOURCE is a name, or NAME@digest=DIGEST if its numbers count only the records that have
+// this fingerprint.
+struct ListedSource {
+  std::string_view name;
+  std::optional<uint64_t> fingerprint;
+
+  static ListedSource Parse(std::string_view text);
+  [[nodiscard]] std::string Text() const;
+};
+
 struct ExcludedRecord {
   std::string_view source;
   uint64_t number = 0;
@@ -37,7 +47,8 @@ class ExclusionReader {
   void Add(std::string_view source, uint64_t number);
   void Add(const NumberSets& by_name);
 
-  NumberSets Finish();  // By the sources' names.
+  // By the texts of ListedSources, one for each name. It has a fingerprint if any line gave one.
+  NumberSets Finish();
 
  private:
   struct Gathered {
@@ -52,6 +63,10 @@ class ExclusionReader {
   uint64_t numbers_ = 0;
   uint64_t loose_ = 0;
 };
+
+// Both take what ExclusionReader::Finish gives.
+NumberSets ByName(const NumberSets& listed);
+bool HasFingerprints(const NumberSets& listed);
 
 NumberSets ByHash(const NumberSets& sets);
 

@@ -239,15 +239,91 @@ void CheckRecipe(const MixRequest& request, std::span<const MixSource> sources) 
   }
 }
 
-// A misspelt name must not leave its records in.
-void CheckExcludedNames(const MixRequest& request, std::span<const MixSource> sources) {
+void RequireSameRecords(const ListedSource& listed, uint64_t fingerprint) {
+  if (listed.fingerprint.value_or(fingerprint) == fingerprint) return;
+  throw Error(ErrorKind::kInvalid,
+              "the exclusions of {0:.200} count other records than {1:.200} has now, whose digest "
+              "is {2:016x}, so they would hit the wrong ones. Put the earlier data back. Or remove "
+              "those lines, and locate the records again in an epoch of the present {1:.200}",
+              listed.Text(), listed.name, fingerprint);
+}
+
+void RequireRecordsOf(std::string_view name, uint64_t records, const NumberSet& excluded) {
+  if (excluded.empty() || excluded.highest() < records) return;
+  throw Error(ErrorKind::kInvalid, "{} has no record {} to exclude: its {} records count from 0",
+              name, excluded.highest(), records);
+}
+
+// The sources of a run, with the resting ones, by their fingerprints.
+std::map<uint64_t, const pb::Mixture::Source*> KnownSources(const pb::Mixture& mix) {
+  std::map<uint64_t, const pb::Mixture::Source*> known;
+  for (const auto* listed : {&mix.sources(), &mix.resting()}) {
+    for (const pb::Mixture::Source& source : *listed) known[source.fingerprint()] = &source;
+  }
+  return known;
+}
+
+// Null unless the list means just one source of the run, which `before` is the last epoch of.
+const pb::Mixture::Source* FindInRun(const ListedSource& listed, const pb::Mixture& before) {
+  std::set<uint64_t> meant;
+  const auto add_named = [&](const auto& all) {
+    for (const auto& each : all) {
+      if (!each.name().empty() && each.name() == listed.name) meant.insert(each.fingerprint());
+    }
+  };
+  add_named(before.sources());
+  add_named(before.earlier_names());
+  const auto known = KnownSources(before);
+  if (listed.fingerprint && known.contains(*listed.fingerprint)) meant = {*listed.fingerprint};
+  if (meant.size() != 1 || !known.contains(*meant.begin())) return nullptr;
+  RequireSameRecords(listed, *meant.begin());
+  return known.at(*meant.begin());
+}
+
+struct EarlierList {
+  std::string_view name;
+  const pb::Mixture::Source* source;
+  NumberSet set;
+};
+
+// The request's lists under names that only earlier epochs of its run have. It throws for any other
+// name that no source has, since a misspelt one must not leave its records in.
+std::vector<EarlierList> ListsOfEarlierSources(const MixRequest& request,
+                                               std::span<const MixSource> sources) {
+  if (!request.exclude) return {};
   std::set<std::string_view> names;
   for (const MixSource& source : sources) names.insert(source.name);
-  for (const auto& [name, set] : *request.exclude) {
-    if (names.contains(name)) continue;
+  std::vector<EarlierList> lists;
+  for (const auto& [text, set] : *request.exclude) {
+    const ListedSource listed = ListedSource::Parse(text);
+    if (names.contains(listed.name)) continue;
+    const auto* source = request.after ? FindInRun(listed, request.after->recipe.mix) : nullptr;
+    if (source == nullptr) {
+      throw Error(
+          ErrorKind::kInvalid,
+          "records of '{:.200}' are to be excluded, but that is none of the sources: {:.500}",
+          listed.name, fmt::to_string(fmt::join(names, ", ")));
+    }
+    RequireRecordsOf(listed.name, source->records(), set);
+    lists.push_back({.name = listed.name, .source = source, .set = set});
+  }
+  return lists;
+}
+
+// As for the exclusions that a run has already, only the user can tell a new source from a changed
+// copy of one that is left out.
+void RefuseCopiesOf(const EarlierList& list, const EarlierEpoch& earlier,
+                    std::span<const MixSource> sources) {
+  if (earlier.others_are_new) return;
+  if (std::ranges::count(sources, list.source->fingerprint(), &MixSource::fingerprint) > 0) return;
+  const auto known = KnownSources(earlier.recipe.mix);
+  for (const MixSource& source : sources) {
+    if (known.contains(source.fingerprint)) continue;
     throw Error(ErrorKind::kInvalid,
-                "records of '{:.200}' are to be excluded, but that is none of the sources: {:.500}",
-                name, fmt::to_string(fmt::join(names, ", ")));
+                "records of {0:.200} are to be excluded, but that is none of the sources. They "
+                "would come if {1} is a changed copy. If it is other data, or you exclude records "
+                "by their new numbers, add --new-sources (new_sources in HTTP and Python)",
+                list.name, source.name);
   }
 }
 
@@ -316,11 +392,7 @@ void RequireListsOf(const pb::Mixture& recipe, const std::vector<NumberSet>& own
 bool BeginsHoldoutByContent(const MixRequest& request, std::span<const MixSource> sources) {
   if (!request.after || HoldoutByOf(request.after->recipe.mix) != "content")
     return HoldoutAskedBy(request) == "content";
-  const pb::Mixture& before = request.after->recipe.mix;
-  std::set<uint64_t> known;
-  for (const auto* listed : {&before.sources(), &before.resting()}) {
-    for (const pb::Mixture::Source& source : *listed) known.insert(source.fingerprint());
-  }
+  const auto known = KnownSources(request.after->recipe.mix);
   return !std::ranges::all_of(sources, [&](auto& one) { return known.contains(one.fingerprint); });
 }
 
@@ -329,7 +401,7 @@ void CheckMixRequest(const MixRequest& request, std::span<const MixSource> sourc
     if (wrong) throw Error(ErrorKind::kInvalid, "{}", cause);
   };
   if (request.recipe) return CheckRecipe(request, sources);
-  if (request.exclude) CheckExcludedNames(request, sources);
+  ListsOfEarlierSources(request, sources);  // Checks the names.
   refuse_if(request.after && !request.consumed.empty(), "give after or consumed, not both");
   const bool weighted = !request.weights.empty();
   refuse_if(weighted && !request.repeats.empty(), "give repeats or weights, not both");
@@ -369,7 +441,7 @@ pb::Mixture ResolveMixture(const MixRequest& request, std::span<const MixSource>
 
 NumberSets AddExclusions(const MixRequest& request, std::span<const MixSource> sources,
                          pb::Mixture& mix) {
-  const NumberSets named = request.exclude ? *request.exclude : NumberSets();
+  const NumberSets named = request.exclude ? ByName(*request.exclude) : NumberSets();
   if (request.recipe) {
     const NumberSets given = ByHash(named);
     const std::vector<NumberSet> excluded = ExcludedOf(request.recipe->mix, given);
@@ -378,6 +450,11 @@ NumberSets AddExclusions(const MixRequest& request, std::span<const MixSource> s
   }
   std::map<uint64_t, NumberSet> inherited;
   if (request.after) inherited = ExcludedByFingerprint(*request.after);
+  for (const EarlierList& list : ListsOfEarlierSources(request, sources)) {
+    RefuseCopiesOf(list, *request.after, sources);
+    NumberSet& all = inherited[list.source->fingerprint()];
+    all = NumberSet::Union(std::array{all, list.set});
+  }
   std::vector<NumberSet> excluded;
   excluded.reserve(sources.size() + mix.resting().size());
   for (const MixSource& source : sources) excluded.push_back(inherited[source.fingerprint]);
@@ -392,8 +469,16 @@ NumberSets AddExclusions(const MixRequest& request, std::span<const MixSource> s
 
 void CheckExclusions(const MixRequest& request, std::span<const NumberSet> excluded,
                      std::span<const MixSource> sources) {
+  std::map<std::string_view, ListedSource> lists;  // By name.
+  if (request.exclude) {
+    for (const auto& [text, set] : *request.exclude) {
+      const ListedSource listed = ListedSource::Parse(text);
+      lists[listed.name] = listed;
+    }
+  }
   std::map<uint64_t, size_t> firsts;  // By fingerprint.
   for (size_t index = 0; const MixSource& source : sources) {
+    RequireSameRecords(lists[source.name], source.fingerprint);
     const size_t first = firsts.emplace(source.fingerprint, index).first->second;
     const NumberSet& set = excluded[index++];
     if (!request.recipe && source.fingerprint != 0 && set.packed() != excluded[first].packed()) {
@@ -402,9 +487,7 @@ void CheckExclusions(const MixRequest& request, std::span<const NumberSet> exclu
                   "would stay in. Exclude it under both names",
                   sources[first].name, source.name);
     }
-    if (set.empty() || set.highest() < source.whole.records()) continue;
-    throw Error(ErrorKind::kInvalid, "{} has no record {} to exclude: its {} records count from 0",
-                source.name, set.highest(), source.whole.records());
+    RequireRecordsOf(source.name, source.whole.records(), set);
   }
 }
 

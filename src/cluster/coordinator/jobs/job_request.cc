@@ -345,7 +345,9 @@ Task<JobRequest> ReadJobRequest(CoordinatorContext& coordinator, SharedFileCheck
   if (draft.mix.exclude && !draft.mix.weights.empty() && HasNamedRun(draft.job))
     draft.begins_run = !co_await HasEpochs(coordinator.catalog.jobs, draft.job);
   const bool needs_fingerprints = draft.mix.NeedsFingerprints() || draft.consumed;
-  const bool compares = needs_fingerprints || (draft.mix.exclude && draft.inputs.size() > 1);
+  const bool compares =
+      needs_fingerprints ||
+      (draft.mix.exclude && (draft.inputs.size() > 1 || HasFingerprints(*draft.mix.exclude)));
   for (size_t index = 0; compares && index < draft.inputs.size(); ++index) {
     draft.sources[index].fingerprint = co_await FingerprintOf(coordinator, draft.inputs[index]);
   }

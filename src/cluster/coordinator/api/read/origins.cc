@@ -4,8 +4,10 @@
 #include <utility>
 
 #include "cluster/coordinator/api/read/services.h"
+#include "cluster/coordinator/holdings/search.h"
 #include "cluster/coordinator/jobs/recipes.h"
 #include "cluster/reader/numbers.h"
+#include "records/order/exclusions.h"
 #include "records/order/mixture.h"
 #include "records/order/shards.h"
 
@@ -25,8 +27,12 @@ struct PlacedRow : RecordRow {
 // Names records by their numbers. It takes long for many files, so it runs through Host::Offload.
 class Origins {
  public:
-  Origins(const CommittedEpoch& epoch, const DatasetDocuments& datasets)
-      : job_(&epoch.job), layout_(epoch.layout), first_numbers_(FirstNumbers(job_->mix())) {
+  Origins(const CommittedEpoch& epoch, const DatasetDocuments& datasets,
+          std::vector<uint64_t> fingerprints)
+      : job_(&epoch.job),
+        layout_(epoch.layout),
+        first_numbers_(FirstNumbers(job_->mix())),
+        fingerprints_(std::move(fingerprints)) {
     uint64_t records = 0;
     for (int dataset = 0; const auto& document : datasets) {
       dataset_firsts_.push_back(records);
@@ -54,10 +60,14 @@ class Origins {
     if (found == files_.end()) {
       throw Error(ErrorKind::kCorrupt, "the datasets' files have fewer records than the epoch");
     }
-    const std::string& name = job_->datasets(found->dataset).name();
+    std::string name = job_->datasets(found->dataset).name();
+    if (team != job_->team()) name = ShortName(name, job_->team(), team);
+    const uint64_t number = record - dataset_firsts_[found->dataset];
+    const ListedSource source{.name = name, .fingerprint = fingerprints_[found->dataset]};
     origin.update({{"record", record},
-                   {"dataset", team == job_->team() ? name : ShortName(name, job_->team(), team)},
-                   {"record_in_dataset", record - dataset_firsts_[found->dataset]},
+                   {"dataset", name},
+                   {"record_in_dataset", number},
+                   {"exclusion", fmt::format("{}:{}", source.Text(), number)},
                    {"file", found->file->path()},
                    {"record_in_file", record - (found->end - found->file->records())}});
     if (const uint64_t token_bytes = job_->token_bytes(); token_bytes > 0) {
@@ -76,6 +86,7 @@ class Origins {
   const pb::JobRecord* job_;
   const EpochLayout* layout_;
   std::vector<uint64_t> first_numbers_;
+  std::vector<uint64_t> fingerprints_;  // Of the datasets.
   std::vector<uint64_t> dataset_firsts_;
   std::vector<File> files_;
 };
@@ -105,9 +116,15 @@ Task<std::string> OriginsOf(ReadContext& reads, const CommittedEpoch& epoch, Epo
     }
   }
   const DatasetDocuments datasets = co_await reads.epochs.Datasets(epoch.job);
+  std::vector<uint64_t> fingerprints;
+  const std::vector<StoredDataset> stored = co_await DatasetsOf(reads.coordinator, epoch.job);
+  fingerprints.reserve(stored.size());
+  for (const StoredDataset& dataset : stored) {
+    fingerprints.push_back(co_await FingerprintOf(reads.coordinator, dataset));
+  }
   std::string text;
   co_await reads.coordinator.host.Offload([&] {
-    const Origins origins(epoch, datasets);
+    const Origins origins(epoch, datasets, std::move(fingerprints));
     for (const PlacedRow& row : rows) {
       if (!text.empty()) text += ',';
       text +=
