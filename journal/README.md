@@ -96,6 +96,7 @@ To understand the design, read the first entry of each group, in this order.
 | [progress-only-grows](progress-only-grows.md) | A job copies finished segments only once losses recur, and keeps its cuts, so its end is no race. |
 | [coming-and-going](coming-and-going.md) | Notice, maintenance and forgetting, for machines that nobody watches. *Partly superseded by [saying-stop](saying-stop.md).* |
 | [saying-stop](saying-stop.md) | The operator says that a cluster stops, nodes no longer guess it, and a probe says when the next machine may go. |
+| [one-list-of-risks](one-list-of-risks.md) | `health` and the workers' `/readyz` ask one function what the next loss would cost. |
 | [disk-space](disk-space.md) | Free space is a hint, and a job that runs out gives way. |
 | [room-for-rebuilds](room-for-rebuilds.md) | One function lists the promised losses, and a job costs their survivors its size wherever it goes. |
 

@@ -70,6 +70,23 @@ TEST(Readiness, WaitsForTheSparesOfAnEpochWhoseFilesInPlaceMayBeGone) {
   PlaySeeds({.machines = 5, .links = {.bytes_per_second = 100'000}}, LoseMachinesWithoutTheFiles);
 }
 
+Task<> ProbeBesideACache(Cluster& cluster, ApiClient& api) {
+  const Records records = IncompressibleRecords(100'000);
+  std::optional<SourceFiles> source(std::in_place, records, 1, 1);
+  const Inputs inputs = ListInputs(source->parts().front(), "lines");
+  AddOptions options{.dataset = "data", .cache = true};
+  co_await AddFiles(api, std::move(options), inputs, /*in_place=*/false);
+  co_await Within(cluster.client, 1min, "the probe", AwaitReady(cluster, 0));
+  source.reset();
+  co_await cluster.client.Sleep(2s);
+  for (size_t machine = 0; machine < cluster.plan.machines; ++machine)
+    EXPECT_FALSE(co_await IsReady(cluster, machine));
+}
+
+TEST(Readiness, FailsOnceTheSourceOfACacheIsGone) {
+  PlaySeeds({.machines = 5, .coordinators = 3}, ProbeBesideACache);
+}
+
 Task<> ProbeJustAfterALoss(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 200'000, 40);
   co_await AwaitReady(cluster, 1);

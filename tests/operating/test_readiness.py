@@ -57,3 +57,15 @@ def test_a_worker_is_not_ready_while_a_metadata_host_is_missing(make_nodes):
     stop(nodes, 2)
     assert probe(nodes, 3)[0] == 503
     wait_until(lambda: "etcd does not vote" in probe(nodes, 3)[1], "it says why")
+
+
+def test_no_machine_may_go_once_the_only_metadata_host_knows_data(make_nodes):
+    nodes = make_nodes(named=1)
+    for index in range(3):
+        launch(nodes, index)
+    nodes.await_workers(3)
+    wait_until(lambda: probe(nodes, 1)[0] == 200, "it is ready")
+    nodes.run("dataset", "add", "d", "-", input=b"a\n")
+    assert probe(nodes, 1)[0] == 503
+    wait_until(lambda: "would not outlast one of its hosts" in probe(nodes, 1)[1], "it says why")
+    wait_until(lambda: nodes.attempt("health").returncode == 0, "nothing is wrong")

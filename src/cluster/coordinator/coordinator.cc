@@ -138,7 +138,6 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Disk& disk, Listener& rpc_lis
   services.Spawn(membership.Run());
   services.Spawn(ServeMembership(coordinator));
   services.Spawn(ServeNotices(coordinator));
-  services.Spawn(ServeReadiness(coordinator));
   services.Spawn(KeepCallingDoubtedWorkers(fleet));
   services.Spawn(board.Run());
   services.Spawn(room.Run());

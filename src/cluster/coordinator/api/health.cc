@@ -15,7 +15,6 @@
 #include "cluster/coordinator/heal/report.h"
 #include "cluster/coordinator/probes/paths.h"
 #include "cluster/coordinator/probes/who_answers.h"
-#include "cluster/coordinator/room/keeper.h"
 #include "cluster/protocol/control.pb.h"
 #include "cluster/protocol/timing.h"
 
@@ -47,8 +46,10 @@ std::string_view DiskTrouble(const Member& worker) {
 // Each step fills in its part of the answer, and adds what is wrong there.
 class Look {
  public:
-  Look(CoordinatorContext& coordinator, const Board& board, LossWatch& losses, SourceWatch& sources)
-      : coordinator_(&coordinator), board_(&board), losses_(&losses), sources_(&sources) {}
+  Look(CoordinatorContext& coordinator, RiskWatch& risks)
+      : coordinator_(&coordinator), risks_(&risks) {}
+
+  [[nodiscard]] const std::vector<GoneSource>& gone() const { return outlook_.gone; }
 
   Task<json> Take() {
     co_await coordinator_->fleet.membership.Settled();
@@ -59,7 +60,7 @@ class Look {
     steps.Spawn(OtherReleases());
     co_await steps.Join();
     for (json& each : health_["coordinators"]) {
-      if (!has_metadata_ && each["state"] == "ready") each["state"] = "not ready";
+      if (!outlook_.has_metadata && each["state"] == "ready") each["state"] = "not ready";
     }
     Workers();
     Folders();
@@ -87,26 +88,23 @@ class Look {
   }
 
   Task<> Metadata() {
-    const std::vector<MetaMember> members = co_await coordinator_->catalog.meta.Members();
-    const bool quorum = 2 * std::ranges::count_if(members, &MetaMember::votes) >
-                        std::ranges::count(members, false, &MetaMember::unlisted);
-    const bool full = std::ranges::any_of(members, &MetaMember::full);
-    if (!quorum) Problem("etcd has no quorum, so no job can start, commit or be opened");
-    if (full) Problem("etcd is out of space, and refuses writes");
+    outlook_ = co_await risks_->Look(RiskWatch::Purpose::kHealth);
+    for (const Risk& risk : outlook_.risks) {
+      if (!risk.problem.empty()) problems_.insert(risk.problem);
+    }
     json listed = json::array();
-    for (const MetaMember& member : members) {
-      const char* state = member.version.empty() ? "down" : "without a vote";
-      if (member.unlisted) state = "not in --coordinators";
-      if (!member.votes) Problem("etcd member {} is {}", member.address, state);
+    for (const MetaMember& member : outlook_.members) {
       listed.push_back({{"address", member.address},
-                        {"state", member.votes ? "voting" : state},
+                        {"state", StateOf(member)},
                         {"version", member.version},
                         {"bytes", member.bytes}});
     }
-    health_["metadata"] = {{"quorum", quorum}, {"full", full}, {"members", listed}};
-    if (!quorum) co_return;
-    for (const auto step : {&Look::Teams, &Look::Losses, &Look::Closed, &Look::Withheld,
-                            &Look::Sources, &Look::Healing}) {
+    health_["metadata"] = {{"quorum", outlook_.has_quorum},
+                           {"full", std::ranges::any_of(outlook_.members, &MetaMember::full)},
+                           {"members", listed}};
+    if (outlook_.healing) Healing(*outlook_.healing);
+    if (!outlook_.has_quorum) co_return;
+    for (const auto step : {&Look::Teams, &Look::Closed, &Look::Withheld}) {
       const Result<> done = co_await Try((this->*step)());
       if (!done.ok()) Problem("{}", done.error().what());
     }
@@ -277,20 +275,6 @@ class Look {
     }
   }
 
-  Task<> Losses() {
-    co_await RequireNoRestore(coordinator_->catalog.meta);
-    const Result<> found = co_await Try(coordinator_->gatekeeper.RequireMetadata());
-    has_metadata_ = found.ok();
-    if (const size_t orphans = co_await losses_->CountOrphans(*coordinator_); orphans > 0) {
-      Problem(
-          "datasets or epochs on the workers that the metadata does not know: {}. Restore the "
-          "newest backup, which may bring them back. `eshuf orphans` lists them",
-          orphans);
-    } else {
-      found.ThrowIfFailed();
-    }
-  }
-
   Task<> Closed() {
     const std::set<std::string> closed = co_await ListClosedTeams(coordinator_->catalog.meta);
     if (closed.empty()) co_return;
@@ -314,33 +298,9 @@ class Look {
     }
   }
 
-  Task<> Sources() {
-    if (const size_t gone = co_await sources_->Look(*coordinator_); gone > 0) {
-      Problem("caches that cannot be read from their source again: {}", gone);
-    }
-  }
-
-  // After a harmless change, such as a cluster's start, the healer soon has a current report.
-  // Beside a large job it yields, and may need far longer than a caller should wait.
-  Task<HealingStatus> AwaitReport() {
-    Host& host = coordinator_->host;
-    for (const Instant deadline = host.Now() + kLookupTimeout;;
-         co_await host.Sleep(kPauseBeforeRetry)) {
-      HealingStatus status =
-          co_await ReadReport(coordinator_->catalog.meta, coordinator_->fleet.membership,
-                              coordinator_->options.DocumentCopies());
-      if (status.current || board_->HasLargeJobRunning() || host.Now() >= deadline)
-        co_return status;
-    }
-  }
-
-  // Every new epoch lacks its spare copies for a while, so those alone are no problem.
-  Task<> Healing() {
-    const HealingStatus status = co_await AwaitReport();
+  void Healing(const HealingStatus& status) {
     const HealingReport& report = status.report;
     const Shortfall& left = report.left;
-    if (!status.current)
-      Problem("copies have not been checked since the workers or the healer changed");
     // An old report can still tell of damage, but not that there is none.
     if (status.current || left.copies_missing != 0 || left.blobs_lost != 0) {
       health_["healing"] = {{"copies_missing", left.copies_missing},
@@ -352,28 +312,16 @@ class Look {
                             {"blobs_sharing_racks", left.blobs_sharing_racks},
                             {"to_check", report.to_check}};
     }
-    if (left.copies_away != 0)
-      Problem("copies on workers that do not answer: {}", left.copies_away);
-    if (left.blobs_lost != 0) Problem("blobs with no copy left: {}", left.blobs_lost);
-    if (report.dataset_copies_missing != 0) {
-      Problem("copies that datasets lack: {}", report.dataset_copies_missing);
-    }
     if (left.blobs_sharing_racks != 0) {
       Problem(
           "blobs whose copies have yet to be spread over the racks, which takes room in each: {}",
           left.blobs_sharing_racks);
     }
-    if (const std::string lack = coordinator_->room.Lack(); !lack.empty()) Problem("{}", lack);
-    if (const size_t troubled = report.troubled.size(); troubled != 0) {
-      Problem("datasets or epochs that cannot be healed just now: {}", troubled);
-    }
   }
 
   CoordinatorContext* coordinator_;
-  const Board* board_;
-  LossWatch* losses_;
-  SourceWatch* sources_;
-  bool has_metadata_ = false;  // It has a quorum, and is neither lost nor being restored.
+  RiskWatch* risks_;
+  Outlook outlook_;
   std::vector<std::string> expired_;
   std::vector<std::string> early_;
   std::vector<std::string> misnamed_;
@@ -427,8 +375,9 @@ Task<json> HealthCheck::For(const Principal& caller) {
   const bool is_fresh = caller.admin ? began_ > asked : host.Now() - looked_ <= kLookLasts;
   if (health_.is_null() || !is_fresh || workers != workers_) {
     const Instant began = host.Now();
-    Look look(*coordinator_, *board_, losses_, sources_);
+    Look look(*coordinator_, *risks_);
     health_ = co_await look.Take();
+    gone_ = look.gone();
     began_ = began;
     looked_ = host.Now();
     workers_ = workers;
@@ -437,7 +386,7 @@ Task<json> HealthCheck::For(const Principal& caller) {
   std::erase_if(health["teams"].get_ref<json::array_t&>(), [&](const json& team) {
     return !caller.admin && team["name"] != caller.team.name();
   });
-  for (const GoneSource& gone : std::vector(sources_.gone())) {
+  for (const GoneSource& gone : std::vector(gone_)) {
     if (health["healthy"] == true || (!caller.admin && gone.team != caller.team.name())) continue;
     if (!caller.admin && gone.record.state() == pb::DatasetRecord::REMOVED) {
       if (!co_await ItsTeamUses(coordinator_->catalog, gone.record)) continue;

@@ -3,11 +3,10 @@
 
 #include <cstdint>
 #include <nlohmann/json.hpp>
+#include <vector>
 
+#include "cluster/coordinator/api/risks.h"
 #include "cluster/coordinator/context/context.h"
-#include "cluster/coordinator/heal/loss_watch.h"
-#include "cluster/coordinator/jobs/board.h"
-#include "cluster/coordinator/source/watch.h"
 #include "runtime/base/signal.h"
 #include "runtime/base/task.h"
 
@@ -15,8 +14,8 @@ namespace eshuf {
 
 class HealthCheck {
  public:
-  HealthCheck(CoordinatorContext& coordinator, const Board& board)
-      : coordinator_(&coordinator), board_(&board) {}
+  HealthCheck(CoordinatorContext& coordinator, RiskWatch& risks)
+      : coordinator_(&coordinator), risks_(&risks) {}
 
   // The body of GET /v1/health, with only the teams that the caller may see. Callers within a
   // second or two share one look, unless the workers have changed. The administrator may have just
@@ -25,11 +24,10 @@ class HealthCheck {
 
  private:
   CoordinatorContext* coordinator_;
-  const Board* board_;
+  RiskWatch* risks_;
   Semaphore looking_{1};
-  LossWatch losses_;
-  SourceWatch sources_;
   nlohmann::json health_;
+  std::vector<GoneSource> gone_;
   Instant began_;
   Instant looked_;
   uint64_t workers_ = 0;  // A hash of the workers when that look began.

@@ -1,6 +1,7 @@
-// /metrics and /v1/health. A job counts at the one coordinator that has it, so sums over
-// coordinators are right.
+// /metrics, /v1/health and the workers' /readyz. A job counts at the one coordinator that has it,
+// so sums over coordinators are right.
 #include "cluster/coordinator/api/health.h"
+#include "cluster/coordinator/api/readiness.h"
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/jobs/dispatcher.h"
 
@@ -87,7 +88,9 @@ Task<HttpResponse> GetHealth(HealthCheck& check, const ApiCall& call) {
 
 Task<> ServeMetrics(CoordinatorContext& coordinator, const Board& board,
                     const Dispatcher& dispatcher) {
-  HealthCheck check(coordinator, board);
+  RiskWatch risks(coordinator, board);
+  HealthCheck check(coordinator, risks);
+  ReadinessService readiness(coordinator, risks);
   coordinator.router.Add("GET", "/v1/health", Access::kRead, check, GetHealth);
   coordinator.router.Add("GET", "/metrics", Access::kRead, [&](const ApiCall& call) {
     return Scrape(coordinator, dispatcher, check, call);

@@ -16,7 +16,6 @@ Task<> ServeMetrics(CoordinatorContext& coordinator, const Board& board,
 Task<> ServeMixtures(CoordinatorContext& coordinator, const Presence& presence);
 Task<> ServeMembership(CoordinatorContext& coordinator);
 Task<> ServeNotices(CoordinatorContext& coordinator);
-Task<> ServeReadiness(CoordinatorContext& coordinator);
 Task<> ServeEvents(CoordinatorContext& coordinator);
 Task<> ServeLoadApi(CoordinatorContext& coordinator);
 Task<> ServeReadApi(CoordinatorContext& coordinator, const Board& board);

@@ -13,6 +13,7 @@ namespace eshuf {
 namespace {
 
 constexpr const char* kRebuildKeys = "healing/rebuild/";
+constexpr const char* kNextCheck = "the next check";
 constexpr const char* kCopying = "its data to be copied to others";
 constexpr const char* kRoomForCopies =
     "its data to be copied to others, which may lack the disk space beside that for rebuilds";
@@ -32,6 +33,16 @@ Writers StillAwaited(Writers older, const Writers& writers, bool loads, bool oth
 }
 
 }  // namespace
+
+Task<> DrainWatch::TakeOver() {
+  for (const auto& [id, last] : co_await ReadDrainStates(coordinator_->catalog.meta)) {
+    if (!last.OutlivedItsWriters()) continue;
+    states_[id] = {.revision = last.revision,
+                   .began = coordinator_->host.Now(),
+                   .waits_for = kNextCheck,
+                   .older_writers = Writers()};
+  }
+}
 
 Task<> DrainWatch::FollowDrains() {
   const auto drains =
@@ -89,7 +100,11 @@ Task<> DrainWatch::Update() {
     if (state.waits_for.empty()) state.waits_for = WhyNeeded(id, is_notice, before);
     if (state.waits_for.empty() && in_doubt.contains(id)) state.waits_for = kNewerData;
     if (!state.waits_for.empty()) {
-      state.older_writers.reset();
+      // Later writers know of the drain, and use the worker only while data relies on it again.
+      const std::optional<uint64_t> number = ParseId(id);
+      const bool is_relied_on = !number || before.workers.contains(WorkerId(*number)) ||
+                                dependence.workers.contains(WorkerId(*number));
+      if (is_relied_on || !state.OutlivedItsWriters()) state.older_writers.reset();
       continue;
     }
     const bool awaits_only_loads = is_notice && writers_need_leavers;

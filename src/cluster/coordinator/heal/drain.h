@@ -33,6 +33,9 @@ class DrainWatch {
         newer_data_(&newer_data),
         check_(std::move(check)) {}
 
+  // Takes from the last healer which drains have outlived their writers. Call it before all else.
+  Task<> TakeOver();
+
   Task<> Update();
 
   [[nodiscard]] const DrainStates& states() const { return states_; }

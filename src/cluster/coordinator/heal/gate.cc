@@ -32,8 +32,9 @@ class Gate {
         permit_(coordinator.host.Random() | 1) {}
 
   Task<uint64_t> Pass(std::vector<WorkerId> workers) {
-    co_await ForEach(fleet_.host, workers.size(), kAskedAtOnce,
-                     [&](size_t index) { return GetPermit(workers[index]); });
+    co_await ForEach(fleet_.host, workers.size(), kAskedAtOnce, [&](size_t index) {
+      return AskForPermit(fleet_, workers[index], holding_.owner, permit_);
+    });
     MetaTransaction still_open = co_await Open();
     const bool is_upload = holding_.kind == Holding::kUpload;
     // A load that begins after this look revokes the permits by storing its blocks.
@@ -80,14 +81,6 @@ class Gate {
 
  private:
   void Hinder(std::string_view why) { hindrance_ = Error(ErrorKind::kUnavailable, "{}", why); }
-
-  Task<> GetPermit(WorkerId worker) {
-    pb::PermitDeletion request;
-    request.set_owner(holding_.owner);
-    request.set_permit(permit_);
-    const pb::Peer& peer = fleet_.membership.Find(worker)->peer();
-    (void)co_await Try(fleet_.rpc.Ask(peer, request, kCallTimeout));
-  }
 
   // Returns what holds for as long as the store is the one that was read. A restore begins only in
   // an emptied store, which has lost the healer's claim.
@@ -179,20 +172,11 @@ class Gate {
     co_return (co_await catalog_->meta.Commit(std::move(still_open))).has_value();
   }
 
-  // A worker that gave no permit refuses.
   Task<> Delete(WorkerId worker, std::span<const std::string> names) {
-    while (!names.empty()) {
-      const auto batch = names.first(std::min(names.size(), kNamesInARequest));
-      pb::DeleteBlobs request;
-      request.set_owner(holding_.owner);
-      request.set_permit(permit_);
-      request.mutable_names()->Add(batch.begin(), batch.end());
-      const pb::Peer& peer = fleet_.membership.Find(worker)->peer();
-      const auto deleted = co_await Try(fleet_.rpc.Ask(peer, request, kDeleteTimeout));
-      if (!deleted.ok()) co_return Hinder(deleted.error().what());
-      deleted_ += batch.size();
-      names = names.subspan(batch.size());
-    }
+    const Result<> deleted =
+        co_await Try(DeleteWithPermit(fleet_, worker, holding_.owner, permit_, names));
+    if (!deleted.ok()) co_return Hinder(deleted.error().what());
+    deleted_ += names.size();
   }
 
   CoordinatorContext* coordinator_;
@@ -206,6 +190,26 @@ class Gate {
 };
 
 }  // namespace
+
+Task<> AskForPermit(Fleet fleet, WorkerId worker, OwnerId owner, uint64_t permit) {
+  pb::PermitDeletion request;
+  request.set_owner(owner);
+  request.set_permit(permit);
+  (void)co_await Try(fleet.rpc.Ask(fleet.membership.Find(worker)->peer(), request, kCallTimeout));
+}
+
+Task<> DeleteWithPermit(Fleet fleet, WorkerId worker, OwnerId owner, uint64_t permit,
+                        std::span<const std::string> names) {
+  while (!names.empty()) {
+    const auto batch = names.first(std::min(names.size(), kNamesInARequest));
+    pb::DeleteBlobs request;
+    request.set_owner(owner);
+    request.set_permit(permit);
+    request.mutable_names()->Add(batch.begin(), batch.end());
+    co_await fleet.rpc.Ask(fleet.membership.Find(worker)->peer(), request, kDeleteTimeout);
+    names = names.subspan(batch.size());
+  }
+}
 
 Task<uint64_t> DeleteLeftovers(CoordinatorContext& coordinator, Holding holding,
                                std::vector<WorkerId> workers) {

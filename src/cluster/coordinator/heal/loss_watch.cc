@@ -7,11 +7,6 @@
 #include "cluster/coordinator/heal/see.h"
 
 namespace eshuf {
-namespace {
-
-constexpr Duration kSummaryLasts = 4 * kUpkeepPeriod;
-
-}  // namespace
 
 Task<size_t> LossWatch::CountForgotten(CoordinatorContext& coordinator) {
   if ((co_await coordinator.catalog.meta.Glimpse(keys::Of(keys::kRestored))).count > 0) co_return 0;

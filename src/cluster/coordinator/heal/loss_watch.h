@@ -1,6 +1,7 @@
 // Notices that the metadata has been lost while the workers still hold the data.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -11,6 +12,9 @@
 
 namespace eshuf {
 
+// What the workers have said that they hold is believed for so long, unless they change.
+inline constexpr Duration kSummaryLasts = 4 * kUpkeepPeriod;
+
 class LossWatch {
  public:
   // How many datasets and epochs on the workers the metadata does not know. What the workers hold
@@ -19,6 +23,9 @@ class LossWatch {
 
   // The same, but none after a restore, where they are no sign that the metadata is lost.
   Task<size_t> CountForgotten(CoordinatorContext& coordinator);
+
+  // Whether a worker had blobs of this owner at the last count.
+  [[nodiscard]] bool IsHeld(OwnerId owner) const { return std::ranges::count(held_, owner) > 0; }
 
  private:
   std::vector<OwnerId> held_;

@@ -63,7 +63,8 @@ std::string EncodeReport(const HealingReport& report) {
   for (const auto& [id, state] : report.drains) {
     stored["drains"][id] = {{"revision", state.revision},
                             {"situation", HashToJson(state.situation)},
-                            {"waits_for", state.waits_for}};
+                            {"waits_for", state.waits_for},
+                            {"outlived_writers", state.OutlivedItsWriters()}};
   }
   return stored.dump();
 }
@@ -87,6 +88,8 @@ HealingReport DecodeReport(const std::string& text) {
     report.drains[id] = {.revision = state.value("revision", int64_t{0}),
                          .situation = HashIn<Situation>(state, "situation"),
                          .waits_for = state.value("waits_for", "")};
+    if (state.value("outlived_writers", report.drains[id].waits_for.empty()))
+      report.drains[id].older_writers.emplace();
   }
   return report;
 }
@@ -168,6 +171,12 @@ Task<std::set<std::string>> ReadDamaged(MetaStore& meta) {
   const std::optional<MetaEntry> stored = co_await meta.Get(kReportKey);
   if (!stored) co_return std::set<std::string>();
   co_return DecodeReport(stored->value).damaged;
+}
+
+Task<DrainStates> ReadDrainStates(MetaStore& meta) {
+  const std::optional<MetaEntry> stored = co_await meta.Get(kReportKey);
+  if (!stored) co_return DrainStates();
+  co_return DecodeReport(stored->value).drains;
 }
 
 Task<HealingStatus> ReadReport(MetaStore& meta, const Membership& membership, uint32_t copies) {

@@ -63,6 +63,11 @@ struct DrainState {
   // Those that were under way when its last copy had moved. They may have left blobs with it, and
   // jobs know only the old holders of their datasets.
   std::optional<Writers> older_writers;
+
+  // Of a drain by the operator: those have all ended, and no later one has used the worker.
+  [[nodiscard]] bool OutlivedItsWriters() const {
+    return revision > 0 && older_writers && older_writers->empty();
+  }
 };
 
 using DrainStates = std::map<std::string, DrainState>;  // As ListDrains.
@@ -127,6 +132,9 @@ class ReportWriter {
 
 // The ids of the datasets that the last report, however old, calls damaged.
 Task<std::set<std::string>> ReadDamaged(MetaStore& meta);
+
+// The drains of the last report, however old.
+Task<DrainStates> ReadDrainStates(MetaStore& meta);
 
 // Datasets are to have `copies`. Throws kUnavailable before the first report, and for an old one if
 // this coordinator seems cut off, so that the client asks another.

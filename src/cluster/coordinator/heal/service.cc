@@ -93,6 +93,7 @@ class Rounds {
   Task<> Run() {
     co_await membership_->Settled();
     damaged_ = co_await ReadDamaged(*meta_);
+    co_await drains_.TakeOver();
     co_await RefreshSummary();
     co_await ListHoldings();
     agenda_->Reconsider([](Holding, const Finding&) { return HolderNews{{WorkerId()}, true}; });

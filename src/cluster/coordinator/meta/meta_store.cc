@@ -57,9 +57,13 @@ Task<MetaListing> MetaStore::ListSpans(std::vector<KeySpan>& spans, int64_t revi
 
 Task<std::set<std::string>> MetaStore::StartMarks() { co_return std::set<std::string>(); }
 
+// A store without replicas of its own stands in for three.
 Task<std::vector<MetaMember>> MetaStore::Members() {
   const bool answers = (co_await Try(Get("any"))).ok();
-  co_return std::vector<MetaMember>{{.address = "memory", .version = "1", .votes = answers}};
+  std::vector<MetaMember> members;
+  for (const char* name : {"memory-0", "memory-1", "memory-2"})
+    members.push_back({.address = name, .version = "1", .votes = answers});
+  co_return members;
 }
 
 }  // namespace eshuf
