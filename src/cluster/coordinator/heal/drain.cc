@@ -32,6 +32,24 @@ Writers StillAwaited(Writers older, const Writers& writers, bool loads, bool oth
   return older;
 }
 
+// For a drain that waits. Writers that began after its end know of it, and use its worker only if
+// either check has found that data relies on that again.
+void ReopenForWriters(DrainState& state, const std::string& id, const Dependence& first,
+                      const Dependence& second) {
+  const std::optional<uint64_t> number = ParseId(id);
+  const bool is_relied_on = !number || first.workers.contains(WorkerId(*number)) ||
+                            second.workers.contains(WorkerId(*number));
+  if (is_relied_on || !state.OutlivedItsWriters()) state.older_writers.reset();
+}
+
+// Until cancelled, lowers `fewest` to the number of machines that take data.
+Task<> FollowFewestMachines(Fleet fleet, uint32_t& fewest) {
+  while (true) {
+    fewest = std::min(fewest, fleet.membership.MachinesWritable());
+    co_await WaitAtMost(fleet.host, fleet.membership.changed(), kReviewInterval);
+  }
+}
+
 }  // namespace
 
 Task<> DrainWatch::TakeOver() {
@@ -75,6 +93,9 @@ Task<> DrainWatch::Update() {
   co_await coordinator_->host.Sleep(kDrainNewsAgeMax);
   co_await coordinator_->fleet.membership.DrainsKnown();
   const Instant checked_from = coordinator_->host.Now();
+  uint32_t machines = membership.MachinesWritable();
+  TaskGroup counting(coordinator_->host);
+  counting.Spawn(FollowFewestMachines(coordinator_->fleet, machines));
   // A join copies the holders of parts, drained or not, so the parts must be clear before it
   // begins.
   const Dependence before = co_await check_(workers);
@@ -96,15 +117,11 @@ Task<> DrainWatch::Update() {
     state.checked_in = situation;
     state.situation = own_situation;
     const bool is_notice = state.revision < 0;
-    state.waits_for = metadata_is_lost ? kRestore : WhyNeeded(id, is_notice, dependence);
-    if (state.waits_for.empty()) state.waits_for = WhyNeeded(id, is_notice, before);
+    state.waits_for = metadata_is_lost ? kRestore : WhyNeeded(id, is_notice, dependence, machines);
+    if (state.waits_for.empty()) state.waits_for = WhyNeeded(id, is_notice, before, machines);
     if (state.waits_for.empty() && in_doubt.contains(id)) state.waits_for = kNewerData;
     if (!state.waits_for.empty()) {
-      // Later writers know of the drain, and use the worker only while data relies on it again.
-      const std::optional<uint64_t> number = ParseId(id);
-      const bool is_relied_on = !number || before.workers.contains(WorkerId(*number)) ||
-                                dependence.workers.contains(WorkerId(*number));
-      if (is_relied_on || !state.OutlivedItsWriters()) state.older_writers.reset();
+      ReopenForWriters(state, id, before, dependence);
       continue;
     }
     const bool awaits_only_loads = is_notice && writers_need_leavers;
@@ -178,7 +195,7 @@ Task<> DrainWatch::AskJob(JobId job, pb::Peer driver, LetGo& let_go) {
 }
 
 std::string DrainWatch::WhyNeeded(const std::string& id, bool is_notice,
-                                  const Dependence& dependence) const {
+                                  const Dependence& dependence, uint32_t machines_checked) const {
   const Membership& membership = coordinator_->fleet.membership;
   const Member* const worker = membership.Find(WorkerId(ParseId(id).value_or(0)));
   if (worker != nullptr && !worker->drains()) return kCopying;
@@ -187,6 +204,7 @@ std::string DrainWatch::WhyNeeded(const std::string& id, bool is_notice,
   const uint32_t machines = is_notice ? membership.MachinesStaying() : membership.MachinesInAll();
   const uint32_t owed = std::min(machines, coordinator_->options.DocumentCopies());
   if (std::string wait = membership.WaitFor(owed); !wait.empty()) return wait;
+  if (machines_checked < owed) return kNextCheck;
   // A worker that is silent, or about to go, gives no room by staying.
   if (!is_notice && worker != nullptr && worker->live && !worker->FailedItsTest()) {
     if (std::string lack = coordinator_->room.Lack(); !lack.empty()) return "room: " + lack;

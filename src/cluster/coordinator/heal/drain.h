@@ -50,8 +50,12 @@ class DrainWatch {
   Task<Writers> ListWriters();
   Task<LetGo> AskJobs();
   Task<> AskJob(JobId job, pb::Peer driver, LetGo& let_go);
+
+  // `machines_checked` is the fewest that took data at any moment of the check, which asks for no
+  // more copies than there are such machines.
   [[nodiscard]] std::string WhyNeeded(const std::string& id, bool is_notice,
-                                      const Dependence& dependence) const;
+                                      const Dependence& dependence,
+                                      uint32_t machines_checked) const;
 
   CoordinatorContext* coordinator_;
   const Board* board_;
