@@ -321,7 +321,7 @@ class Look {
 
   CoordinatorContext* coordinator_;
   RiskWatch* risks_;
-  Outlook outlook_;
+  RiskOutlook outlook_;
   std::vector<std::string> expired_;
   std::vector<std::string> early_;
   std::vector<std::string> misnamed_;

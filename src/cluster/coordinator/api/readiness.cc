@@ -36,8 +36,8 @@ std::string ReadinessService::ProblemOfWorker(const pb::AskReadiness& question) 
 }
 
 Task<std::string> ReadinessService::FirstRisk() {
-  const Outlook outlook = co_await Within(coordinator_->host, kLookTimeout, "the check",
-                                          risks_->Look(RiskWatch::Purpose::kRollout));
+  const RiskOutlook outlook = co_await Within(coordinator_->host, kLookTimeout, "the check",
+                                              risks_->Look(RiskWatch::Purpose::kRollout));
   co_return outlook.risks.empty() ? "" : outlook.risks.front().brief;
 }
 

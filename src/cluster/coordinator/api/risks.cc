@@ -56,7 +56,7 @@ class RiskWatch::Steps {
         membership_(&coordinator_->fleet.membership),
         is_for_rollout_(purpose == Purpose::kRollout) {}
 
-  Task<Outlook> Take() {
+  Task<RiskOutlook> Take() {
     co_await membership_->Settled();
     co_await Quorum();
     for (const auto step :
@@ -203,10 +203,10 @@ class RiskWatch::Steps {
   Membership* membership_;
   bool is_for_rollout_;
   Instant began_ = coordinator_->host.Now();
-  Outlook outlook_;
+  RiskOutlook outlook_;
 };
 
-Task<Outlook> RiskWatch::Look(Purpose purpose) {
+Task<RiskOutlook> RiskWatch::Look(Purpose purpose) {
   Steps steps(*this, purpose);
   co_return co_await steps.Take();
 }

@@ -25,7 +25,7 @@ struct Risk {
   std::string problem;
 };
 
-struct Outlook {
+struct RiskOutlook {
   std::vector<Risk> risks;  // Empty only if any one machine may go.
 
   // What they rest on.
@@ -53,7 +53,7 @@ class RiskWatch {
       : coordinator_(&coordinator), board_(&board), newer_parts_(coordinator) {}
 
   // Never throws: what cannot be checked is a risk. Several calls may be under way.
-  Task<Outlook> Look(Purpose purpose);
+  Task<RiskOutlook> Look(Purpose purpose);
 
  private:
   class Steps;
