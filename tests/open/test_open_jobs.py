@@ -73,6 +73,7 @@ def test_a_job_waits_for_the_only_worker_that_can_hold_its_records(make_nodes, t
 @pytest.mark.large
 @open_bug("each further heir on a worker gets only half of the memory that is left", strict=False)
 def test_a_job_keeps_its_pace_after_two_of_four_workers_are_lost(start_cluster, tmp_path):
+    """On crowded cores the bug does not show, and this test is untried on idle ones."""
     cluster = start_cluster(workers=4, memory="32MB")
     load_random_rows(cluster, tmp_path, 500)
     calm = cluster.json("submit", "rows", "--seed=0", "--no-spare", "--wait")

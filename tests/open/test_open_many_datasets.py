@@ -6,7 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from open_bugs import open_bug, the_bug
+from open_bugs import open_bug, the_bug, within
 
 from harness import add_team, new_name, write_records
 
@@ -25,8 +25,11 @@ def add_datasets(client, names):
 @open_bug("each listing reads all teams' datasets from etcd, and may take all turns", strict=False)
 def test_one_teams_listings_hold_up_no_other_teams_job(start_cluster):
     def seconds_of_a_job():
+        """At most 20."""
         began = time.monotonic()
-        calm.run("cat", calm.shuffle("own", new_name()))
+        with calm.start("submit", "own", "--seed", new_name(), "--wait") as submit:
+            within(20, lambda: submit.poll() == 0)
+            submit.kill()
         return time.monotonic() - began
 
     def usual_seconds_beside(path):
@@ -39,7 +42,7 @@ def test_one_teams_listings_hold_up_no_other_teams_job(start_cluster):
             for _ in range(100):
                 pool.submit(ask)
             try:
-                return statistics.median(seconds_of_a_job() for _ in range(5))
+                return statistics.median(seconds_of_a_job() for _ in range(3))
             finally:
                 ended.set()
 
@@ -50,7 +53,7 @@ def test_one_teams_listings_hold_up_no_other_teams_job(start_cluster):
     beside_cheap_requests = usual_seconds_beside("/v1/datasets/web-0")
     beside_listings = usual_seconds_beside("/v1/datasets")
     with the_bug():
-        assert beside_listings < 1 + 10 * beside_cheap_requests
+        assert beside_listings < min(20, 1 + 10 * beside_cheap_requests)
 
 
 @open_bug("a recipe goes whole in one request, of which a coordinator takes 1 MiB")

@@ -45,6 +45,8 @@ def mixed_work(cluster, folder):
 @pytest.mark.large
 @open_bug("the program's code and the worker's own memory together pass the budget", strict=False)
 def test_the_smallest_workers_keep_to_their_memory_in_mixed_work(start_cluster, tmp_path):
+    """On crowded cores the bug does not show, and this test is untried on idle ones."""
+
     def repeat(step):
         while not ended.is_set():
             step()
