@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from tables import needs_arrow, pa, write
+from tables import labelled, needs_arrow, pa, write
 
 from harness import add_team
 
@@ -48,6 +48,14 @@ def test_a_job_that_tells_no_more_than_its_rows_can_be_shared(
     job = submit(owner, tmp_path, authors.dictionary_encode() if is_categorical else authors, flag)
     owner.run("share", "job", job, other.name)
     assert (b"Jane Doe" in other.run("cat", job)) == is_categorical
+
+
+def test_class_names_go_only_with_the_dataset(teams, tmp_path):
+    owner, other = teams
+    table = pa.concat_tables([labelled(AUTHORS[:2])] * 10)
+    owner.run("dataset", "add", "notes", write(tmp_path / "a.parquet", table))
+    job = owner.json("submit", "notes", "--seed=1", "--repeat=0.5", "--wait")["job"]
+    assert "the column `label`" in owner.fail("share", "job", job, other.name)
 
 
 def test_a_recipe_names_the_files_only_of_datasets_that_its_reader_sees(eshuf, teams, tmp_path):

@@ -13,7 +13,9 @@ Severity: leak. Fixed in 0.6.0.
 Making the column plain for that team was rejected, since all teams must get the same bytes. Doing so for all would have changed the bytes of released requests.
 
 The rest of what such a team gets was read through. Manifests, `status` and exclusions have names of datasets, counts, digests and numbers of records. `locate` names the file of a record
-that is in the epoch. A Parquet header also has the columns' types, class names, and metadata on which all inputs agree, but no statistics. Dictionaries of compression were already withheld.
+that is in the epoch. A Parquet header also has the columns' types and metadata on which all inputs agree, but no statistics. Dictionaries of compression were already withheld.
+
+I had also listed Hugging Face's class names there, as part of the schema. A second tester showed that `class_encode_column` puts a column's values into them, so they count as categories.
 
 **Tests.** `tests/parquet/test_parquet_sharing.py`.
 

@@ -29,7 +29,8 @@ bool HasAllRecords(const pb::Mixture& mix, int source) {
          (!mix.sources(source).has_excluded() && mix.sources(source).stops().empty());
 }
 
-// Every shard lists the categories of whole datasets, and all teams get the same shards.
+// Every shard lists the categories and class names of whole datasets, and all teams get the same
+// shards.
 Task<> RefuseIfItTellsMore(CoordinatorContext& coordinator, const pb::JobRecord& job,
                            const std::string& team) {
   if (!job.has_mix() || team == job.team()) co_return;
@@ -43,7 +44,8 @@ Task<> RefuseIfItTellsMore(CoordinatorContext& coordinator, const pb::JobRecord&
     co_await coordinator.catalog.datasets.AddHeader(dataset);
     const pb::ParquetSchema schema = ParseParquetHeader(dataset.contents().format().header());
     for (const pb::ParquetField& column : schema.row().children()) {
-      if (column.categories().values().empty()) continue;
+      const bool has_classes = column.meaning().find(kClassNames) != std::string::npos;
+      if (column.categories().values().empty() && !has_classes) continue;
       throw Error(ErrorKind::kConflict,
                   "job {} leaves out rows of {}, but its shards list all categories of the column "
                   "`{}`, also those that only such rows have. Share that dataset with {} first, "
