@@ -6,8 +6,10 @@
 
 | bug | severity | fixed in |
 |---|---|---|
+| [The chart could cost spot workers their disks undrained](drains/chart-costs-spot-workers-their-disks.md) | loss | 0.6.0 |
 | [Machines that kept leaving took blocks with them](drains/churn-loses-blocks.md) | loss | 0.6.0 |
 | [A drain beside jobs lost blocks to its deadline](drains/drain-beside-jobs-loses-blocks.md) | loss | 0.4.0 |
+| [A drain ended before a returning machine had its copies](drains/drain-ends-as-a-machine-returns.md) | loss | 0.6.0 |
 | [A drain ended early while another machine rebooted with notice](drains/drain-ends-beside-a-notice.md) | loss | 0.4.0 |
 | [A drain ended beside a rebooting machine](drains/drain-ends-beside-reboot.md) | loss | 0.3.0 |
 | [After a restore, a drain still released some newer data](drains/drain-releases-data-newer-than-a-restore.md) | loss | 0.5.0 |
@@ -18,6 +20,7 @@
 | [Drains went by name](drains/drains-go-by-name.md) | loss | 0.3.0 |
 | [A maintenance that had just ended let a node stop undrained](drains/ended-maintenance-ends-a-drain.md) | loss | 0.5.0 |
 | [Nodes gave up their drains on the word of coordinators that lacked the register](drains/farewell-before-the-register.md) | loss | 0.5.0 |
+| [Another cluster at a failed host's address ended notices at once](drains/foreign-host-ends-a-notice.md) | loss | 0.6.0 |
 | [The healer idled after half of the machines had left](drains/healer-idles-after-departures.md) | loss | 0.5.0 |
 | [A host left under drains if a fault began just before its SIGTERM](drains/host-leaves-after-an-early-fault.md) | loss | 0.5.0 |
 | [The new rule for notices lost data in three more ways](drains/host-leaves-under-drains.md) | loss | 0.5.0 |
@@ -30,6 +33,8 @@
 | [A notice was spent on caches](drains/notice-spent-on-caches.md) | loss | 0.5.0 |
 | [Notice beside a restart of the metadata host was taken for a stop of the cluster](drains/notice-taken-for-a-stop.md) | loss | 0.6.0 |
 | [A paused node gave up its drain on waking](drains/paused-node-gives-up-on-waking.md) | loss | 0.5.0 |
+| [A rollout on `/readyz` destroyed a cache whose source was gone](drains/probe-ignores-a-lost-source.md) | loss | 0.6.0 |
+| [`/readyz` passed although the next machine held all the metadata](drains/probe-ignores-the-only-metadata-host.md) | loss | 0.6.0 |
 | [A rollout on the workers' only probe destroyed a dataset](drains/rollout-outruns-healing.md) | loss | 0.6.0 |
 | [The shipped settings gave a drain too little time](drains/shipped-notices-too-short.md) | loss | 0.5.0 |
 | [After a restore, the drain of silent workers released newer data](drains/silent-holders-of-newer-data.md) | loss | 0.5.0 |
@@ -41,6 +46,10 @@
 | [A dead worker's drain waited for another's maintenance](drains/dead-drain-beside-maintenance.md) | failure | 0.5.0 |
 | [A drain did not end on an overloaded machine](drains/drain-starves-on-overloaded-host.md) | failure | 0.3.0 |
 | [A drain never ended while a cache could not be read again](drains/drain-waits-for-a-changed-source.md) | failure | 0.4.0 |
+| [A finished drain held up `/readyz` again](drains/finished-drain-waits-again.md) | failure | 0.6.0 |
+| [`vote-empty` undid drains, and brought back maintenances](drains/forced-start-undoes-drains.md) | failure | 0.6.0 |
+| [A metadata host left in the middle of a waking node's drain](drains/host-leaves-for-a-waking-node.md) | failure | 0.6.0 |
+| [A drain was undone for good if the workers started after the restore](drains/late-workers-drain-is-undone.md) | failure | 0.6.0 |
 | [Notices to most machines a few seconds apart ran out](drains/later-notices-run-out.md) | failure | 0.5.0 |
 | [Nobody was forgotten while a worker was away in maintenance](drains/maintenance-stops-forgetting.md) | failure | 0.5.0 |
 | [After long stalls, a notice waited for a job that waited for a dead worker](drains/notice-waits-for-a-stalled-job.md) | failure | 0.5.0 |
@@ -63,31 +72,40 @@
 | [A worker's folder was not synced into its parent](healing/folder-not-synced.md) | loss | 0.3.0 |
 | [Copies on a disk whose syncs hang still counted](healing/hanging-disk-still-counts.md) | loss | 0.5.0 |
 | [A last copy beside workers in maintenance got no second one](healing/last-copy-beside-maintenance.md) | loss | 0.5.0 |
+| [The last copy of a segment that nothing could rebuild counted as a spare](healing/last-segment-counts-as-a-spare.md) | loss | 0.6.0 |
+| [Losses in a row took blocks that the links could have saved](healing/losses-in-a-row-take-blocks.md) | loss | 0.6.0 |
 | [A machine that got a silent one's address still made the cluster forget that one](healing/moved-address-forgets-machine.md) | loss | 0.3.0 |
 | [A host with a node for each disk held several copies of a block](healing/node-for-each-disk.md) | loss | 0.4.0 |
 | [Nodes of one host at different addresses counted as several machines](healing/one-host-at-several-addresses.md) | loss | 0.5.0 |
 | [Copies from a raised `--copies` were deleted by a lower flag](healing/raised-copies-deleted.md) | loss | 0.3.0 |
+| [Beside large jobs, repairs got a few percent of the links](healing/repairs-starve-beside-jobs.md) | loss | 0.6.0 |
 | [While caches were read again, nothing else was healed](healing/reread-stops-healing.md) | loss | 0.5.0 |
 | [A worker at another's old address made the cluster forget that machine](healing/reused-address-forgets-machine.md) | loss | 0.3.0 |
 | [Damage on a shelf showed only when its document was needed](healing/shelves-are-never-checked.md) | loss | 0.5.0 |
 | [Two running workers of one name counted as one machine](healing/two-workers-under-one-name.md) | loss | 0.3.0 |
 | [A woken coordinator could undo a newer epoch](healing/unfenced-deletion-and-publication.md) | loss | 0.3.0 |
 | [An unreadable sector was never healed](healing/unreadable-sector-never-healed.md) | loss | 0.3.0 |
+| [An upload of thousands of parts held up its own healing, and lost confirmed parts](healing/upload-of-many-parts-is-not-healed.md) | loss | 0.6.0 |
 | [Other bytes under a blob's name counted as a copy](healing/wrong-bytes-count-as-a-copy.md) | loss | 0.3.0 |
 | [One wrong clock and one restart removed epochs that had a week to live](healing/wrong-clock-expires-epochs.md) | loss | 0.3.0 |
 | [A restart forgot a silent worker](healing/silent-worker-forgotten.md) | wrong answer | 0.3.0 |
 | [A read-only disk took all tries of each repair](healing/bad-disk-attracts-copies.md) | failure | 0.3.0 |
 | [A new worker did not rescue a cluster that caches had filled](healing/caches-never-even-out.md) | failure | 0.5.0 |
+| [Copies after one loss, or for a drain, took the room for rebuilds](healing/copies-take-the-room-for-the-second-loss.md) | failure | 0.6.0 |
 | [A damaged disk that turned read-only stopped reads and jobs](healing/damaged-read-only-disk.md) | failure | 0.3.0 |
 | [An epoch without spares is admitted without the room for its own rebuild](healing/epoch-admitted-without-its-own-room.md) | failure | 0.6.0 |
 | [A worker that was heard once in 10 s was never healed or drained](healing/flapping-worker-never-healed.md) | failure | 0.5.0 |
 | [A full cluster cannot rebuild the segments that lose their spares too](healing/full-cluster-loses-both-copies.md) | failure | 0.6.0 |
 | [One full disk and one lost machine left an epoch unreadable](healing/full-disk-stops-rebuilds.md) | failure | 0.3.0 |
 | [Full metadata disks kept a cache from being read again](healing/full-shelves-freeze-caches.md) | failure | 0.5.0 |
+| [The room for rebuilds stopped the repairs that it was for](healing/kept-room-stops-repairs.md) | failure | 0.6.0 |
 | [Beside one large machine, the room for rebuilds stopped loads](healing/large-disk-stops-loads.md) | failure | 0.3.0 |
+| [On full disks, looks made way for each other for ever](healing/looks-make-way-for-each-other.md) | failure | 0.6.0 |
 | [A WebDataset's lost keys came back only for a cache](healing/lost-keys-stay-lost.md) | failure | 0.5.0 |
 | [Lost racks left no room to rebuild epochs without spares](healing/lost-racks-leave-no-room-to-rebuild.md) | failure | 0.5.0 |
 | [A lost segment fitted on no disk, though together they had room](healing/lost-segment-fits-nowhere.md) | failure | 0.4.0 |
+| [A missing source file held up a job long after it was back](healing/missing-file-waits-for-memory.md) | failure | 0.6.0 |
+| [No room was kept to read a cache again](healing/no-room-to-read-a-cache-again.md) | failure | 0.6.0 |
 | [Full disks left epochs without spares unreadable](healing/no-room-to-rebuild.md) | failure | 0.3.0 |
 | [A rack that was full for a moment never got its copies](healing/rack-that-was-briefly-full.md) | failure | 0.4.0 |
 | [One read-only disk of three stopped all documents](healing/read-only-disk-stops-documents.md) | failure | 0.3.0 |
@@ -96,6 +114,8 @@
 | [Machines with new names counted twice](healing/regrouped-machines-unheard.md) | failure | 0.3.0 |
 | [A removed cache's epoch was lost if its file was written again with the same bytes](healing/removed-cache-with-a-rewritten-file.md) | failure | 0.5.0 |
 | [Reading a source again needed one roomy disk, and took the reserve](healing/rereading-and-full-disks.md) | failure | 0.5.0 |
+| [A restart forgot the room for rebuilds](healing/restart-forgets-the-room-for-rebuilds.md) | failure | 0.6.0 |
+| [Room was kept for the average loss of equal disks and racks](healing/room-was-kept-for-the-average-loss.md) | failure | 0.6.0 |
 | [After two losses, healing took the room for rebuilds](healing/second-copies-take-the-room-for-rebuilds.md) | failure | 0.5.0 |
 | [One small disk stopped jobs and loads](healing/small-disk-stops-jobs-and-loads.md) | failure | 0.3.0 |
 | [A smaller worker stopped every rebuild](healing/small-workers-cannot-rebuild.md) | failure | 0.3.0 |
@@ -110,6 +130,7 @@
 | [Leads on caches whose files move](healing/leads-on-moved-caches.md) | minor | not changed |
 | [A moment without descriptors marked a disk as failing for good](healing/missing-file-marks-disk.md) | minor | 0.3.0 |
 | [On two machines, moved copies were never deleted](healing/moved-copies-on-two-machines.md) | minor | 0.5.0 |
+| [No epoch was repaired until all had been looked at](healing/repairs-wait-for-all-looks.md) | minor | 0.6.0 |
 | [The scrubber skipped a blob](healing/scrubber-skips-a-blob.md) | minor | 0.4.0 |
 | [A stray file stopped reclaiming](healing/stray-file-stops-reclaiming.md) | minor | 0.3.0 |
 | [Leftovers stayed after a survey that missed a worker, and lost epochs were retried without end](healing/tidy-after-a-missed-worker.md) | minor | 0.3.0 |
@@ -132,6 +153,7 @@
 | [Up to four lines that ended with CR became one record](inputs/few-foreign-lines-joined.md) | wrong answer | 0.3.0 |
 | [A glob passed over dead links and hidden folders](inputs/glob-passes-dead-link.md) | wrong answer | 0.3.0 |
 | [A glob took in an earlier epoch once one more output had arrived](inputs/glob-takes-epoch-of-some-outputs.md) | wrong answer | 0.3.0 |
+| [A gzip download that stopped after a member was read short](inputs/gzip-read-short-after-a-member.md) | wrong answer | 0.6.0 |
 | [A gzip file lost its unwritten members in silence](inputs/gzip-with-unwritten-members.md) | wrong answer | 0.5.0 |
 | [A first row was taken for a header or a record in silence](inputs/header-or-record.md) | wrong answer | 0.3.0 |
 | [An unfinished download lost records in silence](inputs/hole-of-zeros.md) | wrong answer | 0.5.0 |
@@ -144,6 +166,7 @@
 | [A shell's glob of several levels read a file twice](inputs/link-under-deeper-shell-glob.md) | wrong answer | 0.3.0 |
 | [Megatron's partitions were read twice, and labels became documents](inputs/megatron-sets.md) | wrong answer | 0.5.0 |
 | [Indexes and containers were shuffled as tokens](inputs/other-files-as-tokens.md) | wrong answer | 0.3.0 |
+| [Tables in TFRecord or in text of other names lost their partitions](inputs/other-tables-lose-their-partitions.md) | wrong answer | 0.6.0 |
 | [An output was read as an input without a look at its CRCs](inputs/output-as-input-ignores-crc.md) | wrong answer | 0.3.0 |
 | [A shell's `data/*/*.jsonl` took in earlier outputs](inputs/output-under-deeper-shell-glob.md) | wrong answer | 0.3.0 |
 | [A shell's glob took in earlier outputs](inputs/output-under-shell-glob.md) | wrong answer | 0.3.0 |
@@ -156,6 +179,7 @@
 | [A partition's column was lost if the files lay in a subfolder](inputs/partition-above-input-lost.md) | wrong answer | 0.3.0 |
 | [The advice for a partition mixed the test split into training](inputs/partition-advice-mixes-splits.md) | wrong answer | 0.3.0 |
 | [Partitioned text that was read as lines lost its column](inputs/partitioned-lines-lose-a-column.md) | wrong answer | 0.6.0 |
+| [Three kinds of partition lost or doubled a column](inputs/partitions-lose-or-double-a-column.md) | wrong answer | 0.6.0 |
 | [pandas' range index was dropped if its name was a number](inputs/range-index-named-by-number.md) | wrong answer | 0.3.0 |
 | [A read error put zeros into a record](inputs/read-error-becomes-zeros.md) | wrong answer | 0.5.0 |
 | [A README made a whole input vanish beside Parquet](inputs/readme-hides-input.md) | wrong answer | 0.3.0 |
@@ -239,6 +263,7 @@
 | [A job gave up input that would have come back](jobs/job-gives-up-intact-input.md) | failure | 0.5.0 |
 | [A job gave way every 10 s beside one full disk](jobs/job-gives-way-for-its-document.md) | failure | 0.3.0 |
 | [A job that gave way twice kept its segments, and waited for their space](jobs/job-that-gave-way-twice-keeps-segments.md) | failure | 0.3.0 |
+| [Two large jobs took the turn from each other for ever](jobs/large-jobs-take-the-turn-for-ever.md) | failure | 0.6.0 |
 | [While most workers stalled for long, no job committed](jobs/long-stalls-stop-all-jobs.md) | failure | 0.5.0 |
 | [A job that named 2,000 datasets could not be submitted on a busy machine](jobs/many-names-outlast-submit.md) | failure | 0.3.0 |
 | [A job on a missing in-place file never failed beside unlike workers](jobs/missing-file-beside-unlike-workers.md) | failure | 0.3.0 |
@@ -276,6 +301,7 @@
 | [A worker with slow cores was taken back again and again](jobs/slow-worker-is-taken-back.md) | minor | 0.5.0 |
 | [Small jobs in a crowd made healthy workers suspects](jobs/small-jobs-make-suspects.md) | minor | 0.4.0 |
 | [Workers that hardly run set a job's pace (open)](jobs/starved-workers-set-the-pace.md) | minor | open |
+| [A takeover at the commit repeated most of a job](jobs/takeover-at-the-commit-repeats-the-job.md) | minor | 0.6.0 |
 | [Verdicts on slow receivers flickered](jobs/verdicts-on-receivers-flicker.md) | minor | 0.4.0 |
 
 ## loads
@@ -292,18 +318,23 @@
 | [A load counted the copies on a slow disk that had just died](loads/load-counts-slow-disk-that-died.md) | loss | 0.5.0 |
 | [A load counted receipts for blocks that were gone](loads/load-counts-stale-receipts.md) | loss | 0.3.0 |
 | [A load settled for the machines that answered](loads/load-settles-for-machines-heard.md) | loss | 0.3.0 |
+| [A moved cache could not be read again](loads/moved-cache-keeps-old-offsets.md) | loss | 0.6.0 |
+| [A stored part was confirmed with one copy, if another part was in place](loads/part-beside-one-in-place-counts-no-copies.md) | loss | 0.6.0 |
 | [A repair could end with copies on a drained worker](loads/repair-counts-drained-copies.md) | loss | 0.5.0 |
 | [A repeated load succeeded while the dataset had one copy of three](loads/repeated-load-confirms-one-copy.md) | loss | 0.5.0 |
 | [A repeated load said "Already have" of a dataset that had lost records](loads/repeated-load-hides-loss.md) | loss | 0.3.0 |
+| [A repeated load said "Already have" although blocks had no copy](loads/repeated-load-trusts-vanished-files.md) | loss | 0.6.0 |
 | [A load's test of disks passes a holder that has just died](loads/seal-ignores-a-refused-call.md) | loss | 0.5.0 |
 | [Records in another order passed for the same](loads/reload-in-other-order.md) | wrong answer | 0.3.0 |
 | [The same files were loaded as two parts](loads/same-files-as-two-parts.md) | wrong answer | 0.3.0 |
+| [A file's size and time stood for its content](loads/size-and-time-stand-for-content.md) | wrong answer | 0.6.0 |
 | [A paused helper held up a load or an export of Parquet for good](loads/a-paused-helper-holds-up-its-worker.md) | failure | 0.6.0 |
 | [A store that was away for less than a minute ended a load](loads/a-store-that-is-away-ends-a-load.md) | failure | 0.4.0 |
 | [A failing load ended another of its name](loads/failed-load-ends-another.md) | failure | 0.3.0 |
 | [A load or a job was refused on old news of the disks](loads/final-answers-on-old-news.md) | failure | 0.5.0 |
 | [One worker's hung disk stopped loads that workers read](loads/hung-disk-stops-loads.md) | failure | 0.3.0 |
 | [A read-only disk failed the last part of a WebDataset](loads/last-part-cannot-read-keys.md) | failure | 0.3.0 |
+| [The last part of a WebDataset cache sought keys on a lost worker](loads/last-part-seeks-keys-on-a-lost-worker.md) | failure | 0.6.0 |
 | [A load kept calling a worker whose disk was known to hang](loads/load-calls-a-hung-disk.md) | failure | 0.3.0 |
 | [A load gave up after 60 s without a coordinator](loads/load-gives-up-after-a-minute.md) | failure | 0.3.0 |
 | [A load gave up without a last try](loads/load-gives-up-without-a-last-try.md) | failure | 0.3.0 |
@@ -368,19 +399,26 @@
 |---|---|---|
 | [An etcd member that skipped every write went unnoticed](metadata/etcd-member-stands-still.md) | loss | 0.3.0 |
 | [An abandoned attempt undid later requests](metadata/late-attempt-undoes-later-requests.md) | loss | 0.3.0 |
+| [Five metadata hosts lost writes to two bad disks](metadata/late-fifth-host-loses-writes.md) | loss | 0.6.0 |
 | [A member erased its metadata to join another cluster](metadata/metadata-erased-by-another-cluster.md) | loss | 0.3.0 |
+| [A new cluster stored its data on another cluster's workers](metadata/new-cluster-takes-running-workers.md) | loss | 0.6.0 |
 | [A host with another accepted etcd dropped its data, and could not rejoin](metadata/older-etcd-drops-data.md) | loss | 0.3.0 |
 | [One flipped bit on one etcd member deleted data, or changed a seed](metadata/one-etcd-member-believed.md) | loss | 0.3.0 |
 | [A request whose answer was lost acted twice](metadata/repeated-request-acts-twice.md) | loss | 0.3.0 |
+| [A reused id of an attempt destroyed another epoch](metadata/reused-attempt-id.md) | loss | 0.6.0 |
 | [A cluster that was once restored displaced newer metadata](metadata/stale-restore-displaces-metadata.md) | loss | 0.3.0 |
 | [A write could be confirmed by an etcd of its own](metadata/write-confirmed-by-a-stranger.md) | loss | 0.3.0 |
 | [One replacement of a metadata host in ten still left silent workers](metadata/late-coordinator-lists-replaced-worker.md) | wrong answer | 0.3.0 |
 | [A repeated request created its team, token or job again](metadata/repeated-creation-acts-twice.md) | wrong answer | 0.3.0 |
 | [Replacing a metadata host left a silent worker](metadata/replaced-host-leaves-silent-worker.md) | wrong answer | 0.3.0 |
 | [`health` said "3 of 3 voting" of five voters](metadata/voters-that-health-did-not-count.md) | wrong answer | 0.6.0 |
+| [Writes landed in another cluster's etcd](metadata/writes-land-in-another-etcd.md) | leak | 0.6.0 |
 | [One damaged etcd file kept two sound members from a quorum](metadata/ending-etcd-keeps-cluster-down.md) | failure | 0.3.0 |
 | [A restarted etcd member dropped its data although there was no room for the copy](metadata/etcd-member-drops-data-on-full-disk.md) | failure | 0.3.0 |
 | [An etcd member ran without ever serving](metadata/etcd-member-never-serves.md) | failure | 0.3.0 |
+| [Hosts that listed each other in different orders never founded etcd](metadata/hosts-in-another-order-never-found.md) | failure | 0.6.0 |
+| [A second host's forced start closed the teams again](metadata/late-forced-start-closes-twice.md) | failure | 0.6.0 |
+| [A left-over `resume-anyway` forced a later start](metadata/left-over-file-forces-a-start.md) | failure | 0.6.0 |
 | [A node refused a new cluster as one of etcd 3.0](metadata/new-cluster-has-etcd-3.0.md) | failure | 0.3.0 |
 | [Two sound etcd members elect no leader after a stop just after a promotion](metadata/no-leader-after-promotion.md) | failure | 0.3.0 |
 | [eshuf's own data filled the disk that it shares with etcd](metadata/own-data-starves-etcd.md) | failure | 0.3.0 |
@@ -404,6 +442,7 @@
 | [A downgrade with a damaged identity file deleted newer blobs](operating/downgrade-with-damaged-identity.md) | loss | 0.3.0 |
 | [A coordinator of 0.4.0 joined an upgraded cluster, and removed an epoch](operating/old-coordinator-becomes-janitor.md) | loss | 0.5.0 |
 | [A new machine inherited a drain that 0.2.0 had made](operating/old-drain-inherited.md) | loss | 0.3.0 |
+| [A folder of 0.5.0 joined the first cluster that started it](operating/old-folder-joins-any-cluster.md) | loss | 0.6.0 |
 | [0.4.0 ran on folders that later code had used](operating/old-release-runs-on-new-folders.md) | loss | 0.5.0 |
 | [`cluster up` on a copied folder took loads from the running cluster](operating/up-on-a-copied-folder.md) | loss | 0.3.0 |
 | [Upgrading from 0.1.0 one node at a time removed another seed's epoch, and hung a request](operating/upgrade-one-node-at-a-time.md) | loss | 0.3.0 |
@@ -468,6 +507,7 @@
 | [`load_dataset` gave another folder's records](outputs/load-dataset-gives-another-folder.md) | wrong answer | 0.3.0 |
 | [`load_dataset` of an output failed for most seeds, or changed values](outputs/load-dataset-guesses-types.md) | wrong answer | 0.4.0 |
 | [A Parquet export took shards of another schema for its own](outputs/parquet-export-keeps-old-schema.md) | wrong answer | 0.3.0 |
+| [A refused rerun left every record twice in a finished folder](outputs/refused-rerun-doubles-a-folder.md) | wrong answer | 0.6.0 |
 | [An interrupted write to S3 left unmarked shards](outputs/s3-interrupt-leaves-shards.md) | wrong answer | 0.3.0 |
 | [Past 100,000 shards, names sorted out of order](outputs/shard-names-out-of-order.md) | wrong answer | 0.3.0 |
 | [`verify` called good copies bad](outputs/verify-calls-good-copies-bad.md) | wrong answer | 0.6.0 |
@@ -536,8 +576,10 @@
 | [A backup is replaced although only it lists a confirmed dataset](restores/backup-replaced-after-another-part.md) | loss | 0.5.0 |
 | [A backup replaced the only one that had a confirmed dataset](restores/backup-replaces-finished-load.md) | loss | 0.5.0 |
 | [`backup` exited 0 without writing where it was told](restores/backup-to-no-local-file.md) | loss | 0.3.0 |
+| [A cancelled job committed after a restore, and `--keep-last` removed the run's only epoch](restores/cancelled-job-commits-after-a-restore.md) | loss | 0.6.0 |
 | [A half-finished restore was open to every change](restores/changes-during-a-restore.md) | loss | 0.3.0 |
 | [After a loss of the metadata, `backup` replaced a good file that had teams but no datasets](restores/empty-backup-replaces-teams.md) | loss | 0.3.0 |
+| [A load that ended after the restored backup was no orphan](restores/later-part-is-no-orphan.md) | loss | 0.6.0 |
 | [A lent worker made its own cluster delete every epoch](restores/lent-worker-deletes-epochs.md) | loss | 0.6.0 |
 | [After all metadata was lost, `health` passed and the next backup replaced the good one](restores/lost-metadata-looks-healthy.md) | loss | 0.3.0 |
 | [Restoring an older backup deleted a dataset that a newer backup's epoch needed](restores/old-backup-deletes-kept-dataset.md) | loss | 0.3.0 |
@@ -551,6 +593,7 @@
 | [A restore revived a maintenance that had been ended](restores/restore-revives-maintenance.md) | loss | 0.5.0 |
 | [A restore undid a drain that was given after the metadata's loss](restores/restore-undoes-drain-after-loss.md) | loss | 0.3.0 |
 | [A restore undrained workers that were safe to stop](restores/restore-undrains-workers.md) | loss | 0.3.0 |
+| [Two restores of one backup repeated each other's removals](restores/restored-copies-share-an-id.md) | loss | 0.6.0 |
 | [A refused backup made lost metadata look like a new cluster](restores/backup-hides-lost-metadata.md) | wrong answer | 0.5.0 |
 | [A restored cluster without teams never asked a machine that came late](restores/late-witness-unheard-without-teams.md) | wrong answer | 0.5.0 |
 | [Lost metadata gave final answers](restores/lost-metadata-gives-final-answers.md) | wrong answer | 0.5.0 |
@@ -560,6 +603,7 @@
 | [A restore brought back a removed team](restores/restore-revives-team.md) | wrong answer | 0.5.0 |
 | [A restore undrained a worker that was newer than the backup, and off](restores/restore-undrains-absent-newer-worker.md) | wrong answer | 0.3.0 |
 | [A restore brought back an epoch that retention had removed](restores/retention-removes-without-witnesses.md) | wrong answer | 0.5.0 |
+| [A coordinator that had missed a forced start accepted a revoked token](restores/absent-coordinator-misses-forced-start.md) | leak | 0.6.0 |
 | [A restore undid what only the coordinators had recorded](restores/coordinators-confirmed-endings-alone.md) | leak | 0.5.0 |
 | [A worker's earlier disk passed for the replacement of its later one](restores/earlier-disk-answers-for-a-witness.md) | leak | 0.5.0 |
 | [Emptied workers counted as witnesses of a restore](restores/emptied-workers-witness-a-restore.md) | leak | 0.3.0 |
@@ -576,7 +620,10 @@
 | [A restore revived revoked tokens, shares and signed addresses](restores/restore-revives-access.md) | leak | 0.3.0 |
 | [A restore brought back a removed epoch, and its signed addresses](restores/restore-revives-epoch.md) | leak | 0.3.0 |
 | [A restore revived the share of a removed epoch](restores/restore-revives-share-of-removed-job.md) | leak | 0.3.0 |
+| [A restore brought back the administrator's signed addresses](restores/restore-revives-signed-address.md) | leak | 0.6.0 |
 | [A restore undid withdrawals, removals and drains that few machines had heard of](restores/restore-undoes-what-few-heard.md) | leak | 0.5.0 |
+| [The review after a restore left out a token that then worked](restores/review-omits-a-kept-token.md) | leak | 0.6.0 |
+| [A rollback of all of etcd's disks brought back withdrawn access](restores/rollback-revives-access.md) | leak | 0.6.0 |
 | [A restore undid a withdrawal that an older backup had given nothing to end](restores/withdrawal-between-two-restores.md) | leak | 0.5.0 |
 | [A restore undid a withdrawal from a dataset or team that had been added again](restores/withdrawal-from-a-namesake.md) | leak | 0.5.0 |
 | [A backup at a starting coordinator counted 4,294,967,294 machines](restores/backup-at-start-counts-no-machines.md) | failure | 0.3.0 |
@@ -590,6 +637,7 @@
 | [A new load was confirmed into an upload that had been removed](restores/load-into-withheld-upload.md) | failure | 0.5.0 |
 | [Lost metadata ended an export for a root that still stood](restores/lost-metadata-withdraws-roots.md) | failure | 0.5.0 |
 | [A backup from before the upgrade loses the roots that the upgrade resolved](restores/old-backup-drops-resolved-root.md) | failure | 0.5.0 |
+| [A backup of 0.5.0 under a new secret shut out all workers](restores/old-backup-under-a-new-secret.md) | failure | 0.6.0 |
 | [A restore whose last answer was lost could not be repeated](restores/restore-cannot-be-repeated.md) | failure | 0.3.0 |
 | [A restore counted machines that had left, in spite of `--machines`](restores/restore-counts-machines-that-left.md) | failure | 0.5.0 |
 | [After a restore, a team lacked a root that had been widened](restores/restore-drops-widened-root.md) | failure | 0.5.0 |
@@ -612,6 +660,7 @@
 | [`--keep-last` removed later epochs for earlier ones](runs/keep-last-removes-later-epochs.md) | loss | 0.3.0 |
 | [Under a full quota, `epochs` removed an epoch that `keep_last` keeps](runs/quota-removes-kept-epochs.md) | loss | 0.3.0 |
 | [A Python run removed the epochs of other runs](runs/run-removes-another-runs-epoch.md) | loss | 0.5.0 |
+| [Unnamed runs removed each other's epochs](runs/unnamed-runs-remove-each-other.md) | loss | 0.6.0 |
 | [A run trained on the rest of a document that it had just excluded](runs/carry-of-an-excluded-document.md) | wrong answer | 0.5.0 |
 | [A copy of a dataset passed for a new source, and its excluded records came back](runs/copy-of-a-dataset-is-a-new-source.md) | wrong answer | 0.5.0 |
 | [Dask's row numbers made a holdout by content go by position](runs/dask-index-in-holdout.md) | wrong answer | 0.5.0 |
@@ -626,7 +675,11 @@
 | [A later stage went on in a changed dataset](runs/later-stage-misses-changed-data.md) | wrong answer | 0.5.0 |
 | [`locate` named the wrong documents after a change in mid-epoch](runs/locate-ignores-the-carry.md) | wrong answer | 0.5.0 |
 | [A saved match let a changed dataset pass](runs/match-lacks-a-counted-dataset.md) | wrong answer | 0.5.0 |
+| [A mixture that was decided during a run was ignored](runs/mixture-decided-during-a-run.md) | wrong answer | 0.6.0 |
 | [A later stage with `mixture` took part of a changed dataset](runs/mixture-stage-takes-changed-data.md) | wrong answer | 0.5.0 |
+| [New weights at a resume repeated records](runs/new-weights-at-a-resume.md) | wrong answer | 0.6.0 |
+| [An older folder hid a change among the records to come](runs/old-folder-hides-a-change.md) | wrong answer | 0.6.0 |
+| [The unchanged files of a rewritten folder came twice](runs/partly-rewritten-folder-comes-twice.md) | wrong answer | 0.6.0 |
 | [A pattern changed its datasets during a run](runs/pattern-matched-anew.md) | wrong answer | 0.3.0 |
 | [A run on a pattern trained on another run's datasets](runs/pattern-takes-another-runs-datasets.md) | wrong answer | 0.3.0 |
 | [A pattern took a dataset that was also named](runs/pattern-takes-dataset-twice.md) | wrong answer | 0.3.0 |
@@ -636,6 +689,7 @@
 | [A recipe accepted categories in another order](runs/recipe-accepts-other-codes.md) | wrong answer | 0.5.0 |
 | [A recipe accepted Parquet with other labels](runs/recipe-accepts-other-labels.md) | wrong answer | 0.5.0 |
 | [Beside a recipe, a takedown was ignored](runs/recipe-ignores-a-takedown.md) | wrong answer | 0.5.0 |
+| [A changed source in a later phase got another holdout](runs/renamed-source-leaves-the-holdout.md) | wrong answer | 0.6.0 |
 | [An epoch with new weights repeated earlier records](runs/replay-after-new-weights.md) | wrong answer | 0.3.0 |
 | [`shuffle --after JOB` ended the takedown of a changed source that had rested](runs/resting-source-loses-its-takedown.md) | wrong answer | 0.5.0 |
 | [A resumed run took the amounts of its validation job](runs/resume-takes-validations-amounts.md) | wrong answer | 0.3.0 |
@@ -644,6 +698,7 @@
 | [`--size 1B` planned an empty epoch](runs/size-in-billions.md) | wrong answer | 0.3.0 |
 | [`--after` brought excluded records back](runs/submit-drops-a-takedown.md) | wrong answer | 0.6.0 |
 | [A takedown ended when its source was loaded again](runs/takedown-ends-with-a-reload.md) | wrong answer | 0.5.0 |
+| [A takedown from a replaced dataset hit other records](runs/takedown-from-a-replaced-dataset.md) | wrong answer | 0.6.0 |
 | [`locate --exclusions` on a shared job hit the reader's own dataset](runs/takedown-from-a-shared-job.md) | wrong answer | 0.5.0 |
 | [A resume with one more takedown lost its match](runs/takedown-loses-the-saved-match.md) | wrong answer | 0.5.0 |
 | [An excluded record came back under a second name](runs/takedown-misses-a-second-name.md) | wrong answer | 0.5.0 |
@@ -662,10 +717,12 @@
 | [Under a tight quota, a resumed run never passed the next epoch](runs/resume-under-tight-quota.md) | failure | 0.3.0 |
 | [`shuffle --after` took every object in S3 for a moved file](runs/s3-source-counts-as-moved.md) | failure | 0.5.0 |
 | [A run that was resumed with a new takedown lost its match](runs/takedown-loses-the-match.md) | failure | 0.5.0 |
+| [A run's list was refused once an epoch left out one of its sources](runs/takedown-names-a-dropped-source.md) | failure | 0.6.0 |
 | [A broken recipe was only called "not a recipe"](runs/broken-recipe-hides-its-cause.md) | minor | 0.5.0 |
 | [Lists from Windows got messages that hid the cause](runs/exclusion-lists-from-windows.md) | minor | 0.5.0 |
 | [A small holdout by content with a huge repeat took minutes on a cluster](runs/holdout-by-content-huge-repeat.md) | minor | 0.3.0 |
 | [After a takedown, a run keeps its old epochs](runs/takedown-keeps-old-phases.md) | minor | 0.5.0 |
+| [A resume after a takedown failed with two hashes](runs/takedown-stops-a-resume.md) | minor | 0.6.0 |
 
 ## teams
 
@@ -683,14 +740,17 @@
 | [A rebuild from files in place went on after their root was withdrawn](teams/rebuild-outlives-its-root.md) | leak | 0.5.0 |
 | [A team that replaced its root by a link could read and write any file](teams/root-replaced-by-link.md) | leak | 0.3.0 |
 | [Every node left the secret in its folder](teams/secret-left-in-every-folder.md) | leak | 0.6.0 |
+| [A shared job gave away more than its epoch held](teams/share-gives-more-than-its-epoch.md) | leak | 0.6.0 |
 | [A shared epoch gave away records that it left out](teams/shared-epoch-gives-away-dictionary.md) | leak | 0.5.0 |
 | [A request that raced with `team rm` left its data to the next team of that name](teams/team-removal-races.md) | leak | 0.3.0 |
 | [Read-only tokens of 0.1.0 outlived their maker](teams/tokens-of-first-release-outlive-maker.md) | leak | 0.3.0 |
 | [Repairs and loads went on reading a withdrawn root](teams/withdrawn-root-is-still-read.md) | leak | 0.5.0 |
 | [One wrong clock extended or ended tokens and signed addresses](teams/wrong-clock-moves-access.md) | leak | 0.3.0 |
+| [A block that was sent twice counted twice against the quota](teams/block-sent-twice-counts-twice.md) | failure | 0.6.0 |
 | [A root that hung stopped the work under a team's other roots](teams/hung-root-stops-other-roots.md) | failure | 0.3.0 |
 | [A job that two tokens had submitted failed with the first](teams/job-fails-with-its-first-token.md) | failure | 0.5.0 |
 | [A body of many objects stalled a coordinator](teams/json-body-stalls-coordinator.md) | failure | 0.3.0 |
+| [A token that `--keep-made` kept still expired with its maker](teams/kept-token-expires-with-maker.md) | failure | 0.6.0 |
 | [A load is charged for a killed load of its part](teams/load-charged-for-another.md) | failure | 0.5.0 |
 | [One long path took a mount from all teams](teams/long-path-blocks-mount.md) | failure | 0.3.0 |
 | [One long pattern froze a coordinator](teams/long-pattern-freezes-coordinator.md) | failure | 0.3.0 |
@@ -698,12 +758,14 @@
 | [Quotas refused too late, or falsely](teams/quota-had-three-ledgers.md) | failure | 0.5.0 |
 | [A team paid for a dataset that only another team could free](teams/quota-held-by-another-team.md) | failure | 0.3.0 |
 | [The leftovers of a refused part get parts refused that fit the quota](teams/refused-part-blocks-parts-that-fit.md) | failure | 0.4.0 |
+| [Renewals under a quota crowded out the parts](teams/renewals-crowd-out-parts.md) | failure | 0.6.0 |
 | [Whoever had a signed address could use up its team's rate](teams/signed-address-uses-up-rate.md) | failure | 0.5.0 |
 | [One team's signed addresses crowded out those of all others](teams/signed-addresses-crowd-out.md) | failure | 0.3.0 |
 | [One team's throttled store held up other teams](teams/throttled-store-holds-up-other-teams.md) | failure | 0.5.0 |
 | [Parts that waited for their seal swamped etcd](teams/waiting-parts-swamp-etcd.md) | failure | 0.6.0 |
 | [One team's wide tables held up all others](teams/wide-tables-hold-up-teams.md) | failure | 0.3.0 |
 | [One team's burst made the others wait for seconds](teams/burst-holds-up-other-teams.md) | minor | 0.3.0 |
+| [A team's U+009B reached the administrator's terminal](teams/c1-controls-reach-the-terminal.md) | minor | 0.6.0 |
 | [The default quota of jobs was passed](teams/default-job-quota-passed.md) | minor | 0.3.0 |
 | [A client that reported half of its bytes passed its quota](teams/half-reported-passes-quota.md) | minor | 0.6.0 |
 | [A load passes the quota beside a higher part that was killed](teams/load-passes-quota-beside-a-killed-one.md) | minor | 0.5.0 |
@@ -715,6 +777,7 @@
 | [One replaced epoch made room for many commits](teams/replaced-epoch-pays-for-many.md) | minor | 0.5.0 |
 | [Signed addresses passed `--max-rate`](teams/signed-addresses-pass-the-rate.md) | minor | 0.5.0 |
 | [`team rm` missed other teams' epochs once the roots were withdrawn](teams/team-rm-after-roots-withdrawn.md) | minor | not changed |
+| [Tokens of an earlier secret were listed as valid](teams/void-tokens-are-listed.md) | minor | 0.6.0 |
 
 ## tests
 
@@ -736,6 +799,7 @@
 | [A test of two lost machines could wait for ever](tests/test-waits-for-teams-that-wait.md) | minor | 0.5.0 |
 | [Seven tests could fail on correct code](tests/tests-fail-on-a-busy-host.md) | minor | 0.3.0 |
 | [A test hung for good after a failed `fit`](tests/tests-inherit-a-signal-handler.md) | minor | 0.5.0 |
+| [A test's listener was called by another test's cluster](tests/tests-meet-a-dead-workers-peers.md) | minor | 0.6.0 |
 | [Two tests ran ahead of a new cluster's etcd](tests/tests-run-ahead-of-etcd.md) | minor | 0.5.0 |
 | [The test of two lost machines took minutes](tests/two-lost-machines-slow-test.md) | minor | 0.3.0 |
 | [CI's verdict depended on the fuzzers' luck](tests/unseeded-fuzzers.md) | minor | 0.3.0 |
@@ -765,11 +829,13 @@
 | [A copied `EpochDataset` applied a loaded state to every later loop](trainers/copied-dataset-keeps-its-state.md) | wrong answer | 0.3.0 |
 | [`decode` dropped one of two columns of one name](trainers/decode-drops-a-column.md) | wrong answer | 0.3.0 |
 | [PyTorch's distributed checkpoint lost a pass](trainers/distributed-checkpoint-loses-a-pass.md) | wrong answer | 0.5.0 |
+| [`eval_loss` counted the padding](trainers/eval-loss-counts-padding.md) | wrong answer | 0.6.0 |
 | [Under Fabric, an error before the first save ended a loop in silence](trainers/fabric-error-before-first-save.md) | wrong answer | 0.5.0 |
 | [Fabric's wrapper ends a loop after an error](trainers/fabric-wrapper-ends-loop.md) | wrong answer | 0.5.0 |
 | [A failed `fit` left the checks on looks off](trainers/failed-fit-turns-checks-off.md) | wrong answer | 0.5.0 |
 | [Inside `from_generator`, loader workers lost most batches](trainers/generator-reads-one-workers-turns.md) | wrong answer | 0.5.0 |
 | [With a plain `DataLoader`, a state could apply to half of a later loop](trainers/late-worker-shortens-next-loop.md) | wrong answer | 0.3.0 |
+| [Accelerate divided a wrapped read again after a process's first loops](trainers/later-wrapped-read-is-divided-again.md) | wrong answer | 0.6.0 |
 | [A launched rank's persistent workers ignored a loaded state](trainers/launched-rank-ignores-state.md) | wrong answer | 0.3.0 |
 | [The last epoch's loop passed for the one that trains](trainers/left-loop-passes-for-the-open-one.md) | wrong answer | 0.5.0 |
 | [A stateful loader lost the batches that Lightning had only accumulated](trainers/lightning-accumulates-beside-stateful.md) | wrong answer | 0.5.0 |
@@ -789,19 +855,27 @@
 | [A second `fit` leaves out the rest of an epoch, with any loader](trainers/lightning-second-fit.md) | wrong answer | 0.5.0 |
 | [Under Lightning, two training loaders lost records when a resume had a larger batch](trainers/lightning-two-loaders-other-batch-size.md) | wrong answer | 0.3.0 |
 | [A long `TMPDIR` turned the workers' checks off](trainers/long-tmpdir-turns-checks-off.md) | wrong answer | 0.5.0 |
+| [A longer later epoch trained at the learning rate 0](trainers/longer-epoch-at-rate-zero.md) | wrong answer | 0.6.0 |
 | [A look at one batch moved a training loop's state](trainers/look-at-a-batch-moves-the-state.md) | wrong answer | 0.3.0 |
 | [A look at a batch moved the state of a plain loop](trainers/look-moves-plain-state.md) | wrong answer | 0.3.0 |
 | [A look through Accelerate's stateful loader moved its place](trainers/look-through-a-prepared-loader.md) | wrong answer | 0.5.0 |
 | [A lower number of a pass skipped the resumed epoch](trainers/lower-pass-number-skips-an-epoch.md) | wrong answer | 0.5.0 |
+| [A module's own callback lost the rest of an epoch](trainers/modules-own-callback-loses-its-place.md) | wrong answer | 0.6.0 |
 | [With a new loader for each pass, a resume repeats a pass](trainers/new-loader-for-each-pass.md) | wrong answer | 0.5.0 |
 | [After a resume, the next epoch repeated the loader workers' random draws](trainers/next-epoch-repeats-workers-draws.md) | wrong answer | 0.4.0 |
 | [A preview after a numbered pass is still saved in two cases](trainers/numbered-preview-is-still-saved.md) | wrong answer | 0.6.0 |
 | [One process of several read as the only rank](trainers/one-of-several-read-as-the-only-rank.md) | wrong answer | 0.6.0 |
 | [`StatefulDataLoader` repeated an epoch, or lost records out of order](trainers/other-loaders-lose-batches.md) | wrong answer | 0.3.0 |
+| [Packed records saw each other](trainers/packed-records-see-each-other.md) | wrong answer | 0.6.0 |
+| [Packed tokens saw masked ones](trainers/packed-tokens-see-masked-ones.md) | wrong answer | 0.6.0 |
+| [Each pass over one epoch drew the same random masks](trainers/passes-draw-the-same-masks.md) | wrong answer | 0.6.0 |
 | [Persistent loader workers kept the rank of their first loop](trainers/persistent-workers-keep-old-rank.md) | wrong answer | 0.3.0 |
+| [A plain loader's persistent workers read all records on every rank](trainers/plain-persistent-workers-keep-old-rank.md) | wrong answer | 0.6.0 |
 | [A resume repeated batches with persistent workers, and under Fabric](trainers/position-had-several-owners.md) | wrong answer | 0.3.0 |
+| [A prefetcher behind `follow` skips batches at a resume](trainers/prefetcher-behind-follow.md) | wrong answer | open |
 | [A preview of several batches of the training loader took its place](trainers/preview-takes-the-place.md) | wrong answer | 0.5.0 |
 | [Ranks that differed got no error](trainers/ranks-compare-only-once.md) | wrong answer | 0.5.0 |
+| [Ranks never matched a pattern again](trainers/ranks-never-match-again.md) | wrong answer | 0.6.0 |
 | [Ranks with seeds of their own each sliced another order](trainers/ranks-slice-different-epochs.md) | wrong answer | 0.4.0 |
 | [`iter(epoch)` and `Batches.read` ended normally after an error that the caller had caught](trainers/records-end-short-after-error.md) | wrong answer | 0.3.0 |
 | [A resume changed dropout](trainers/resume-changes-dropout.md) | wrong answer | 0.3.0 |
@@ -812,20 +886,30 @@
 | [With `file_system` sharing and spawned workers, a loaded state applied to every later loop](trainers/spawned-workers-keep-state.md) | wrong answer | 0.3.0 |
 | [A run that was begun at a later pass resumed at pass 0](trainers/step-0-resume-goes-back.md) | wrong answer | 0.5.0 |
 | [`EpochLoader` ignored its dataset's `__iter__`](trainers/subclass-is-bypassed.md) | wrong answer | 0.3.0 |
+| [A look at EpochTrainer's loader skipped an epoch](trainers/trainer-look-skips-an-epoch.md) | wrong answer | 0.6.0 |
+| [A ramp of the batch size repeated records](trainers/trainer-ramp-repeats-records.md) | wrong answer | 0.6.0 |
+| [Other callbacks saved before EpochTrainer had noted its place](trainers/trainer-saves-before-its-place.md) | wrong answer | 0.6.0 |
+| [A trial trained for the last trial's epochs](trainers/trial-trains-for-the-last-ones-epochs.md) | wrong answer | 0.6.0 |
 | [Other loaders' workers could not tell a look from a loop](trainers/workers-cannot-tell-a-look.md) | wrong answer | 0.5.0 |
 | [A loop that read nothing took a turn among the ranks](trainers/a-loop-that-reads-nothing-took-a-turn.md) | failure | 0.6.0 |
 | [Under Accelerate, a later epoch could not resume](trainers/accelerate-later-epoch.md) | failure | 0.3.0 |
 | [Under Accelerate, a run ran out of descriptors at epoch 254](trainers/accelerate-leaks-descriptors.md) | failure | 0.3.0 |
+| [`Batches` never tried a failed read again](trainers/batches-never-try-again.md) | failure | 0.6.0 |
 | [Counting loops refused equal ranks, and missed unequal ones](trainers/counted-loops-refuse-equal-ranks.md) | failure | 0.5.0 |
 | [An example's rank could abort as it exited](trainers/example-aborts-at-exit.md) | failure | 0.4.0 |
+| [`stop_at` failed on a folder](trainers/folder-cannot-say-where-a-run-stopped.md) | failure | 0.6.0 |
+| [A read through fsspec gave up at one 503](trainers/fsspec-gives-up-at-once.md) | failure | 0.6.0 |
 | [Lightning could not resume beside a stateful loader that had finished](trainers/lightning-finished-stateful-loader.md) | failure | 0.5.0 |
 | [Under Lightning, a run cut short in its last epoch asked for an epoch too many](trainers/lightning-last-epoch-cannot-resume.md) | failure | 0.3.0 |
 | [`Trainer.predict` raised on an `EpochLoader`](trainers/lightning-predict-raises.md) | failure | 0.3.0 |
 | [A loader that was made during `validate` raised in `fit`](trainers/loader-made-in-validation.md) | failure | 0.3.0 |
+| [An old state at an epoch's tail was refused](trainers/old-state-at-a-tail-is-refused.md) | failure | 0.6.0 |
 | [Reads in Python had lost their `close()`](trainers/reads-cannot-be-closed.md) | failure | 0.3.0 |
 | [After a second restart, equal ranks were refused](trainers/restart-meets-stale-claims.md) | failure | 0.5.0 |
+| [A second stage after a pattern was refused](trainers/second-stage-after-a-pattern.md) | failure | 0.6.0 |
 | [A signal that the trainer handled killed its Parquet decoder](trainers/signal-kills-parquet-decoder.md) | failure | 0.3.0 |
 | [Sound loops were taken for looks, or for second passes](trainers/sound-loops-taken-for-looks.md) | failure | 0.5.0 |
 | [Under Accelerate, persistent loader workers piled up](trainers/accelerate-workers-pile-up.md) | minor | 0.3.0 |
+| [Long packed rows took gigabytes](trainers/packed-rows-take-gigabytes.md) | minor | 0.6.0 |
 | [Persistent workers piled up](trainers/persistent-workers-pile-up.md) | minor | 0.3.0 |
 | [The tutorial said that nothing repeats, and padded the tail](trainers/tutorial-denies-padding.md) | minor | 0.3.0 |

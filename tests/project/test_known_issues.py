@@ -1,4 +1,4 @@
-"""docs/known-issues.md, the tests that are expected to fail and the README name the same bugs."""
+"""The README's known issues and the tests that are expected to fail name the same bugs."""
 
 import ast
 import functools
@@ -6,22 +6,11 @@ import re
 
 from harness import ROOT
 
-KNOWN_ISSUES = (ROOT / "docs/known-issues.md").read_text()
-README = (ROOT / "README.md").read_text()
-NO_TEST = "No test shows it."
+KNOWN_ISSUES = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1]
 
 
-def entries(text):
-    """The items of the text's lists, each on one line."""
-    return [" ".join(item.split()) for item in re.findall(r"^- .*(?:\n  .*)*", text, re.MULTILINE)]
-
-
-def section(text, heading):
-    return text.split(f"\n## {heading}\n")[1].split("\n## ")[0]
-
-
-def named_in(entry):
-    return set(re.findall(r"`(test_\w+|OpenBug\.\w+)`", entry))
+def named_in(text):
+    return set(re.findall(r"\b(test_\w+|OpenBug\.\w+)", text))
 
 
 def count_marks(tree):
@@ -62,22 +51,14 @@ def test_each_expected_failure_is_a_known_issue():
     assert expected_failures() - named_in(KNOWN_ISSUES) == set()
 
 
-def test_each_test_that_the_page_names_is_expected_to_fail():
+def test_each_test_that_the_readme_names_is_expected_to_fail():
     assert named_in(KNOWN_ISSUES) - expected_failures() == set()
 
 
-def test_each_known_issue_names_a_test_or_says_that_it_has_none():
-    unclear = [e for e in entries(KNOWN_ISSUES) if bool(named_in(e)) == e.endswith(NO_TEST)]
-    assert unclear == []
-
-
-def test_the_readme_counts_the_known_issues():
-    assert re.findall(r"\[(\d+) open bugs?\]", README) == [str(len(entries(KNOWN_ISSUES)))]
-
-
-def test_the_readme_has_a_line_for_each_loss_wrong_answer_and_leak():
-    worst = entries(section(KNOWN_ISSUES, "Losses, wrong answers and leaks"))
-    assert len(entries(section(README, "Open losses, wrong answers and leaks"))) == len(worst)
+def test_each_known_issue_is_one_line_that_names_a_test_or_says_that_it_has_none():
+    lines = KNOWN_ISSUES[KNOWN_ISSUES.index("### ") :].splitlines()
+    form = r"|### .+|- .+\. <!-- (no test|(test_\w+ ?|OpenBug\.\w+ ?)+) -->"
+    assert [line for line in lines if not re.fullmatch(form, line)] == []
 
 
 def test_each_kind_of_mark_is_found():
