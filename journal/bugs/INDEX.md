@@ -71,8 +71,10 @@
 | [Copies on a disk that has failed its test still counted](healing/failing-disk-still-counts.md) | loss | 0.5.0 |
 | [A worker's folder was not synced into its parent](healing/folder-not-synced.md) | loss | 0.3.0 |
 | [Copies on a disk whose syncs hang still counted](healing/hanging-disk-still-counts.md) | loss | 0.5.0 |
+| [With several workers on a machine, last copies crawl beside large jobs](healing/last-copies-crawl-beside-sibling-workers.md) | loss | open |
 | [A last copy beside workers in maintenance got no second one](healing/last-copy-beside-maintenance.md) | loss | 0.5.0 |
 | [The last copy of a segment that nothing could rebuild counted as a spare](healing/last-segment-counts-as-a-spare.md) | loss | 0.6.0 |
+| [A load is confirmed with no copy in a rack whose room is kept](healing/load-skips-the-smallest-rack.md) | loss | open |
 | [Losses in a row took blocks that the links could have saved](healing/losses-in-a-row-take-blocks.md) | loss | 0.6.0 |
 | [A machine that got a silent one's address still made the cluster forget that one](healing/moved-address-forgets-machine.md) | loss | 0.3.0 |
 | [A host with a node for each disk held several copies of a block](healing/node-for-each-disk.md) | loss | 0.4.0 |
@@ -241,6 +243,7 @@
 | [An epoch committed with two copies when the third fitted nowhere](jobs/commit-with-two-copies-when-full.md) | loss | 0.3.0 |
 | [One lost disk destroyed an epoch of files in place](jobs/in-place-without-spares.md) | loss | 0.5.0 |
 | [A read-only request for spares got a job without them](jobs/read-only-request-lacks-spares.md) | wrong answer | 0.3.0 |
+| [A commit and `wait --all-copies` count files that have vanished](jobs/vanished-files-count-as-copies.md) | wrong answer | open |
 | [One bad disk failed or stopped jobs on several WebDataset datasets](jobs/bad-disk-stops-key-check.md) | failure | 0.3.0 |
 | [A job on a cache failed while the only machines with its mount rebooted](jobs/cache-job-fails-while-its-mounts-reboot.md) | failure | 0.5.0 |
 | [One hung disk stopped every job on a cache](jobs/cache-waits-for-a-hung-disk.md) | failure | 0.5.0 |
@@ -607,6 +610,7 @@
 | [A restore undid what only the coordinators had recorded](restores/coordinators-confirmed-endings-alone.md) | leak | 0.5.0 |
 | [A worker's earlier disk passed for the replacement of its later one](restores/earlier-disk-answers-for-a-witness.md) | leak | 0.5.0 |
 | [Emptied workers counted as witnesses of a restore](restores/emptied-workers-witness-a-restore.md) | leak | 0.3.0 |
+| [A new, empty worker counts as a witness against a rollback](restores/empty-worker-witnesses-a-rollback.md) | leak | open |
 | [A long list of revocations was not recorded](restores/many-revocations.md) | leak | 0.3.0 |
 | [A restore heard a machine, but not its worker that knew of a revocation](restores/neighbour-answers-for-a-witness.md) | leak | 0.5.0 |
 | [Any new or drained worker passed for the replacement of an absent witness](restores/new-worker-answers-for-a-witness.md) | leak | 0.5.0 |
