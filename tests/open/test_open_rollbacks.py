@@ -63,6 +63,7 @@ def test_a_coordinator_that_waits_for_a_witness_is_not_ready(nodes):
         )
 
 
+@pytest.mark.large
 @open_bug("only drains are repeated when a worker's marks arrive", strict=False)
 def test_workers_that_start_after_a_restore_stay_undrained(start_cluster, tmp_path):
     cluster = start_cluster(workers=2, coordinators=1)

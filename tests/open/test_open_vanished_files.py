@@ -1,5 +1,8 @@
 """A coordinator trusts the copies that a running worker has shown before."""
 
+import glob
+from pathlib import Path
+
 from open_bugs import open_bug, the_bug, within
 from small_jobs import add
 
@@ -8,7 +11,9 @@ TRUST = "a file that vanishes does not end the trust in its holder's earlier ans
 
 
 def files(workers, pattern):
-    return [path for worker in workers for path in worker.dir.glob(pattern)]
+    """Unlike `Path.glob`, this passes over a folder that the healer removes meanwhile."""
+    found = (glob.glob(f"{worker.dir}/{pattern}") for worker in workers)  # noqa: PTH207
+    return [Path(path) for paths in found for path in paths]
 
 
 def remove(workers, pattern):
