@@ -73,5 +73,5 @@ def test_an_empty_object_that_marks_nothing_is_a_file(shuffle):
 
 
 def test_a_glob_counts_what_a_hidden_folder_holds(shuffle):
-    result = shuffle("web/*/part.jsonl", DATA | {"web/_day=3/part.jsonl": b"{}\n"})
+    result = shuffle("web/*/part.jsonl", DATA | {"web/_day3/part.jsonl": b"{}\n"})
     assert (result["records"], result["files_left_out"]) == (2, 1)
