@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/client/load/upload.h"
+#include "cluster/protocol/timing.h"
 #include "runtime/base/bytes.h"
 #include "sim/cluster.h"
 #include "sim/operations.h"
@@ -89,6 +90,7 @@ class MassLoss {
       if (!machine.present || !dice_->Percent(percent)) continue;
       if (2 * (cluster_.MachinesInUse() - 1) > cluster_.plan.machines && dice_->Percent(50)) {
         Destroy(machine);
+        losses_.push_back(world_->now());
         continue;
       }
       Server& worker = machine.workers.front();
@@ -162,7 +164,10 @@ class MassLoss {
       co_await cluster_.client.Sleep(100ms);
       status = co_await api_.Get("/v1/jobs/" + job);
     }
-    if (status.at("bytes_moved").at("copied") > (status.at("bytes") <= kMiB ? 2 * kMiB : 0)) {
+    // Once machines are lost one after another, a job guards its finished segments by copies.
+    const bool losses_recur = !losses_.empty() && losses_.back() - losses_.front() > kDeadAfter / 2;
+    if (!losses_recur &&
+        status.at("bytes_moved").at("copied") > (status.at("bytes") <= kMiB ? 2 * kMiB : 0)) {
       world_->Fail("job {} has made copies before its commit", job);
     }
     const ExpectedEpoch expected({&records_, 1}, plan);
@@ -177,6 +182,7 @@ class MassLoss {
   Cluster cluster_;
   ApiClient api_;
   Instant deadline_;
+  std::vector<Instant> losses_;  // Of machines that are gone for good.
   bool spoiled_ = false;
 };
 

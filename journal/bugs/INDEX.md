@@ -793,6 +793,7 @@
 | [A fault test failed when its load happened to make no early read](tests/fault-test-without-an-early-read.md) | minor | 0.3.0 |
 | [A test failed when a process came back to its file](tests/fixture-made-twice.md) | minor | 0.3.0 |
 | [The test of joint positions never ran on a cluster's orders](tests/joint-positions-untested-on-cluster.md) | minor | 0.3.0 |
+| [The simulator forbade copies that a job is meant to make](tests/mass-loss-forbids-guarded-segments.md) | minor | 0.6.0 |
 | [A simulated mass loss waited for an operator](tests/mass-loss-without-an-operator.md) | minor | 0.5.0 |
 | [The simulator no longer noticed a planted bug](tests/planted-drain-not-noticed.md) | minor | 0.3.0 |
 | [A failed CI run could end with the word "passed"](tests/red-run-ends-with-passed.md) | minor | 0.3.0 |
