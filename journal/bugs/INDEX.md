@@ -295,6 +295,7 @@
 | [A failed cut held up a worker's event loop](jobs/failed-cut-cancels-its-neighbours.md) | minor | 0.4.0 |
 | [On slow links, a job's first pulls made a worker seem gone](jobs/first-pulls-silence-a-worker.md) | minor | 0.5.0 |
 | [A job in waves waits for minutes if half of the disks hang](jobs/half-of-the-disks-hang.md) | minor | open |
+| [The heir that seemed quickest ended last](jobs/heirs-are-chosen-by-chance-leads.md) | minor | 0.6.0 |
 | [A large mixture was read and written twice](jobs/large-sample-takes-two-passes.md) | minor | 0.5.0 |
 | [A late worker's runs were given up again and again](jobs/late-worker-better-than-itself.md) | minor | 0.4.0 |
 | [On evenly slow links, workers are taken for late](jobs/long-pulls-make-workers-late.md) | minor | 0.6.0 |

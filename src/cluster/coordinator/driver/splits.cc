@@ -140,6 +140,21 @@ class Splitter {
   std::vector<size_t> may_give_;  // Tasks, those with the least done first.
 };
 
+// A worker that only seems quicker than most would get the most units, and then end last. So a lead
+// counts only if it exceeds the doubt that a donor gets the benefit of.
+Outlook WithoutChanceLeads(Outlook outlook) {
+  std::vector<double> speeds;
+  speeds.reserve(outlook.workers.size());
+  for (const Outlook::Worker& worker : outlook.workers) speeds.push_back(worker.speed);
+  const auto median = speeds.begin() + (std::ssize(speeds) / 2);
+  std::ranges::nth_element(speeds, median);
+  for (Outlook::Worker& worker : outlook.workers) {
+    const double doubt = kCautionInARound * (worker.speed_max - worker.speed);
+    if (worker.speed - *median < doubt) worker.speed = std::min(worker.speed, *median);
+  }
+  return outlook;
+}
+
 }  // namespace
 
 std::vector<double> EndsOf(const Outlook& outlook) {
@@ -170,7 +185,8 @@ void MakeRoomForStalledTasks(Outlook& outlook) {
 Splits PlanSplits(const Outlook& outlook) {
   Splits splits = Splitter(outlook, 1).Plan();
   if (!outlook.narrows || Sum(splits.taken) <= outlook.units_unowned) return splits;
-  return Splitter(outlook, kCautionInARound).Plan();
+  const Outlook level = WithoutChanceLeads(outlook);
+  return Splitter(level, kCautionInARound).Plan();
 }
 
 }  // namespace eshuf
