@@ -448,6 +448,7 @@
 | [A new machine inherited a drain that 0.2.0 had made](operating/old-drain-inherited.md) | loss | 0.3.0 |
 | [A folder of 0.5.0 joined the first cluster that started it](operating/old-folder-joins-any-cluster.md) | loss | 0.6.0 |
 | [0.4.0 ran on folders that later code had used](operating/old-release-runs-on-new-folders.md) | loss | 0.5.0 |
+| [`/readyz` passes while `health` names a cache's lost source](operating/probe-passes-beside-a-lost-source.md) | loss | open |
 | [`cluster up` on a copied folder took loads from the running cluster](operating/up-on-a-copied-folder.md) | loss | 0.3.0 |
 | [Upgrading from 0.1.0 one node at a time removed another seed's epoch, and hung a request](operating/upgrade-one-node-at-a-time.md) | loss | 0.3.0 |
 | [An upgrade undrained the workers that it renamed](operating/upgrade-undrains-renamed-workers.md) | loss | 0.3.0 |
@@ -583,6 +584,7 @@
 | [A cancelled job committed after a restore, and `--keep-last` removed the run's only epoch](restores/cancelled-job-commits-after-a-restore.md) | loss | 0.6.0 |
 | [A half-finished restore was open to every change](restores/changes-during-a-restore.md) | loss | 0.3.0 |
 | [After a loss of the metadata, `backup` replaced a good file that had teams but no datasets](restores/empty-backup-replaces-teams.md) | loss | 0.3.0 |
+| [After a rollback, a load's later part is no orphan](restores/later-part-is-no-orphan-after-a-rollback.md) | loss | open |
 | [A load that ended after the restored backup was no orphan](restores/later-part-is-no-orphan.md) | loss | 0.6.0 |
 | [A lent worker made its own cluster delete every epoch](restores/lent-worker-deletes-epochs.md) | loss | 0.6.0 |
 | [After all metadata was lost, `health` passed and the next backup replaced the good one](restores/lost-metadata-looks-healthy.md) | loss | 0.3.0 |
