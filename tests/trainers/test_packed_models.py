@@ -37,9 +37,9 @@ def epoch(eshuf, tmp_path_factory):
     return shuffled_rows(eshuf, tmp_path_factory.mktemp("chats"), chats(20, LENGTH))
 
 
-def trainer_of(model, epoch, folder, **given):
+def trainer_of(model, epoch, folder, kind=EpochTrainer, **given):
     args = arguments(folder, max_steps=1)
-    return EpochTrainer(model, args, epochs=[epoch], samples=lambda x: x.packed(LENGTH), **given)
+    return kind(model, args, epochs=[epoch], samples=lambda x: x.packed(LENGTH), **given)
 
 
 def first_rows(epoch, count, length=LENGTH):
@@ -78,6 +78,105 @@ def with_later_positions(batch):
 def test_a_collate_fn_is_tried_too(epoch, tmp_path, collate, cause):
     with pytest.raises(ValueError, match=cause):
         trainer_of(model_of("gpt2"), epoch, tmp_path, collate_fn=collate).train()
+
+
+class OnlyTokens(EpochTrainer):
+    def compute_loss(self, model, inputs, **_):
+        logits = model(inputs["input_ids"][:, :-1]).logits.transpose(1, 2)
+        return torch.nn.functional.cross_entropy(logits, inputs["labels"][:, 1:])
+
+
+class InChunks(EpochTrainer):
+    def compute_loss(self, model, inputs, **_):
+        labels = inputs.pop("labels")[:, 1:]
+        logits = model.lm_head(model.base_model(**inputs)[0][:, :-1])
+        return torch.nn.functional.cross_entropy(logits.transpose(1, 2), labels)
+
+
+def test_a_compute_loss_is_tried_too(epoch, tmp_path):
+    assert trainer_of(model_of("llama"), epoch, tmp_path, InChunks).train().global_step == 1
+    with pytest.raises(ValueError, match="see each other"):
+        trainer_of(model_of("falcon"), epoch, tmp_path, InChunks).train()
+    with pytest.raises(ValueError, match="see each other"):
+        trainer_of(model_of("llama"), epoch, tmp_path, OnlyTokens).train()
+
+
+@pytest.mark.parametrize("zeros", [("lm_head",), ("lm_head", "dense", "o_proj")], ids=len)
+def test_weights_of_zero_hide_no_mixing_and_stay_zero(epoch, tmp_path, zeros):
+    def zeroed(kind):
+        model = model_of(kind, tie_word_embeddings=False)
+        for name, weights in model.named_parameters():
+            if any(each in name for each in zeros):
+                torch.nn.init.zeros_(weights)
+        return model
+
+    with pytest.raises(ValueError, match="see each other"):
+        trainer_of(zeroed("falcon"), epoch, tmp_path).train()
+    trainer_of(model := zeroed("llama"), epoch, tmp_path).evaluate(epoch)
+    torch.testing.assert_close(model.state_dict(), zeroed("llama").state_dict(), rtol=0, atol=0)
+
+
+def with_segments(batch):
+    return without_positions(batch) | {"segments": torch.from_numpy(batch.segment_ids)}
+
+
+def with_mask(inputs):
+    """It fits only batches of the real shape."""
+    ids = inputs.pop("segments").reshape(4, LENGTH)
+    return inputs | {"attention_mask": (ids[:, :, None] == ids[:, None, :]).tril()[:, None]}
+
+
+class MaskInLoss(EpochTrainer):
+    def compute_loss(self, model, inputs, **options):
+        return super().compute_loss(model, with_mask(inputs), **options)
+
+
+class MaskInStep(EpochTrainer):
+    def training_step(self, model, inputs, *more):
+        return super().training_step(model, with_mask(inputs), *more)
+
+
+class OneByOne(EpochTrainer):
+    def compute_loss(self, model, inputs, **options):
+        sizes = inputs["cu_seq_lens_q"].diff().tolist()
+        parts = (inputs[name].reshape(1, -1).split(sizes, 1) for name in ("input_ids", "labels"))
+        return sum(model(x, labels=y, **options).loss for x, y in zip(*parts, strict=True))
+
+
+SOUND_SET_UPS = {
+    "collate_fn": {"collate_fn": lambda batch: with_mask(with_segments(batch))},
+    "compute_loss": {"kind": MaskInLoss, "collate_fn": with_segments},
+    "training_step": {"kind": MaskInStep, "collate_fn": with_segments},
+    "a call for each record": {"kind": OneByOne},
+}
+
+
+@pytest.mark.parametrize("name", SOUND_SET_UPS)
+def test_other_ways_to_keep_records_apart_train_as_the_default_does(epoch, tmp_path, name):
+    def loss(**given):
+        model = model_of("llama", initializer_range=0.3)
+        return trainer_of(model, epoch, tmp_path, **given).train().training_loss
+
+    assert loss(**SOUND_SET_UPS[name]) == pytest.approx(loss(), rel=1e-5)
+
+
+def test_a_collate_fn_that_takes_only_real_rows_trains_with_a_warning(epoch, tmp_path):
+    def collate(batch):
+        assert batch.columns["input_ids"].tolist() in real
+        return causal_lm_inputs(batch)
+
+    rows = Batches(epoch.packed(LENGTH), 4, tail="drop").read()
+    real = [batch.columns["input_ids"].tolist() for batch in rows]
+    with pytest.warns(UserWarning, match="check that LlamaForCausalLM keeps packed records apart"):
+        trainer_of(model_of("llama"), epoch, tmp_path, collate_fn=collate).train()
+
+
+def test_a_sound_trainer_sees_no_step_of_the_trial(epoch, tmp_path):
+    trainer, steps = trainer_of(model_of("llama"), epoch, tmp_path), []
+    step = trainer.training_step
+    trainer.training_step = lambda *given: steps.append(given) or step(*given)
+    trainer.train()
+    assert len(steps) == 1
 
 
 class OnlyLoss(torch.nn.Module):

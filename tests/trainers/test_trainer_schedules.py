@@ -75,6 +75,19 @@ def test_a_run_that_outgrows_a_fixed_schedule_is_refused(epochs, short, tmp_path
     assert trainer.notes.records == records_of(short)
 
 
+@pytest.mark.parametrize("kind", ["LambdaLR", "StepLR"])
+@pytest.mark.parametrize("order", [1, -1], ids=["longer", "shorter"])
+def test_a_schedule_that_is_made_with_the_optimizer_stays(epochs, short, tmp_path, kind, order):
+    def create_optimizer():
+        constant = (lambda _: 1) if kind == "LambdaLR" else 1000
+        trainer.lr_scheduler = getattr(torch.optim.lr_scheduler, kind)(create(), constant)
+
+    trainer = epoch_trainer(tmp_path, as_function([short, epochs[1]][::order]))
+    create, trainer.create_optimizer = trainer.create_optimizer, create_optimizer
+    trainer.train()
+    assert trainer.notes.rates == [0.1] * 29
+
+
 def test_a_checkpoint_with_only_the_length_of_its_schedule_keeps_that(epochs, tmp_path):
     (whole := epoch_trainer(tmp_path, epochs, save_strategy="steps", save_steps=20)).train()
     state = json.loads((path := tmp_path / "checkpoint-20/trainer_state.json").read_text())

@@ -1,9 +1,10 @@
 """Sees whether a model keeps the records of a packed row apart. See journal/packed-records.md."""
 # ruff: noqa: ANN401
 
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
-from typing import Any
+import warnings
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import ExitStack, contextmanager
+from typing import Any, NoReturn
 
 import numpy as np
 import torch
@@ -13,7 +14,8 @@ from eshuf.read.runs import Runs
 
 _TOKENS = 16  # In a record of the trial.
 _ROUNDING = 1e-5  # Of an output's size, by which 32-bit sums may depend on their order.
-_OTHER_SHAPE = 0.1  # The same for 16-bit kernels, which a batch of another shape may replace.
+_OTHER_PLACE = 0.1  # The same for 16-bit kernels, on a record in another part of its row.
+_WEIGHT = 0.02  # The size of the random weights that stand in for zeros.
 
 _ADVICE = (
     "Take a model that finds records by position_ids, as Llama does, and have any collate_fn begin "
@@ -21,74 +23,138 @@ _ADVICE = (
 )
 
 
+class _Called(BaseException):
+    """Ends the trainer's code at its first call of the model. No `except Exception` stops it."""
+
+    def __init__(self, inputs: list[Any], result: Any) -> None:
+        self.inputs, self.result = inputs, result
+
+
 def require_records_apart(
-    model: torch.nn.Module, forward: Callable[[PackedBatch], Any], packed: Packed, rows: int
+    model: torch.nn.Module, ways: Sequence[Callable[[PackedBatch], Any]], packed: Packed, rows: int
 ) -> None:
-    """Raises ValueError unless a record's logits are the same whichever of two others precedes it,
-    and like those that it has alone. `rows` is the size of the model's batches.
+    """Raises ValueError if the model mixes records in the last of the `ways`, and no other passes.
 
-    Both orders have the same shape and tokens, so they round alike even in 16 bits. Without
-    logits, their losses are compared. The model and the random numbers stay as they were.
+    A way takes a batch of `rows` to the model. The model and the random numbers stay as they were.
     """
-    if (tokens := _some_tokens(packed)) is None:
+    if (records := _three_records(packed)) is None:
         return
-    size, rows = min(_TOKENS, packed.length), min(rows, 2)
-    draw = np.random.default_rng(0).integers(len(next(iter(tokens.values()))), size=(3, size))
+    fault: str | None = None
+    outputs: list[Any] | None = None
+    obstacle = "the model was not seen to turn whole rows into logits or a loss"
+    backbones = [each for each in model.modules() if getattr(each, "base_model", None) is each]
+    for watched in model, *backbones[:1]:  # A loss in chunks calls only the backbone.
+        for way in ways:
+            outputs = fault = None
+            try:
+                with _on_trial(model, watched):
+                    outputs = _outputs(way, records, rows, packed.length)
+            except Exception as error:  # If real rows fail too, the first step says so.
+                obstacle = f"rows of made-up records gave {error!r:.200}"
+                continue
+            if outputs and not (fault := _fault_in(*outputs)):
+                return
+        if outputs is not None:
+            break
+    name = type(getattr(model, "module", model)).__name__
+    if fault:
+        raise ValueError(f"{fault.format(name)}. {_ADVICE}")
+    warnings.warn(f"check that {name} keeps packed records apart, since {obstacle}", stacklevel=1)
 
-    def output(*records: int) -> Any:
-        """For the record 1, in rows of these."""
-        picked = np.tile(draw[[*records]].ravel(), (rows, 1))
-        segments = np.tile(np.arange(1, len(records) + 1).repeat(size), (rows, 1))
-        columns = {name: values[picked] for name, values in tokens.items()}
-        with torch.random.fork_rng(devices=[]):
-            result = forward(PackedBatch(columns, segments, np.arange(rows)))
-        return _observed(result, torch.from_numpy(segments == records.index(1) + 1))
 
-    with _evaluating(model):
-        one, other, other_again, one_again = (output(n, 1, 2 - n) for n in (0, 2, 2, 0))
-        alone = output(1)
-    if not one.numel():
-        return
+def _fault_in(one: Any, other: Any, other_again: Any, one_again: Any, first: Any) -> str | None:
+    """A record's logits must be the same whichever of two others precedes it, and like those that
+    it has as the `first`. Both orders have the same tokens, so they round alike even in 16 bits."""
     scale = one.square().mean().sqrt()
     noise = torch.maximum((one - one_again).abs().max(), (other - other_again).abs().max())
-    name = type(getattr(model, "module", model)).__name__
     if (one - other).abs().max() > 4 * noise + _ROUNDING * scale:
-        raise ValueError(f"the records of a packed row would see each other in {name}. {_ADVICE}")
-    if one.dim() and (one - alone).abs().median() > noise + _OTHER_SHAPE * scale:
-        raise ValueError(f"{name} reads a packed record otherwise than one alone. {_ADVICE}")
+        return "the records of a packed row would see each other in {}"
+    if one.dim() and (one - first).abs().median() > noise + _OTHER_PLACE * scale:
+        return "{} reads a packed record otherwise than one alone"
+    return None
 
 
-def _some_tokens(packed: Packed) -> dict[str, Any] | None:
-    """Real ones, by column, since only those are sure to be in the model's vocabulary."""
-    if not (count := min(len(packed), 4)):
+def _three_records(packed: Packed) -> dict[str, Any] | None:
+    """By column. Their tokens are real ones, since only those are sure to be in the vocabulary.
+    Each begins and ends as real records do, since a mask may be made from such tokens."""
+    count, size = min(len(packed), 4), min(_TOKENS, packed.length // 3)
+    if not count or size < 2:
         return None
     batch = next(packed.read_batches(Runs(0, count), count))
     is_real = (batch.segment_ids > 0) & (batch.columns.get("attention_mask", 1) != 0)
-    return {name: each[is_real] for name, each in batch.columns.items()} if is_real.any() else None
+    if not is_real.any():
+        return None
+    owners = (batch.segment_ids + np.arange(count)[:, None] * packed.length)[is_real]
+    begins, ends = np.diff(owners, prepend=0) != 0, np.diff(owners, append=0) != 0
+    inner = np.flatnonzero(~(begins | ends))
+    choose = np.random.default_rng(0).choice
+    drawn = choose(inner if len(inner) else np.arange(len(owners)), (3, size))
+    drawn[:, 0], drawn[:, -1] = choose(np.flatnonzero(begins), 3), choose(np.flatnonzero(ends), 3)
+    return {name: each[is_real][drawn] for name, each in batch.columns.items()}
 
 
-def _observed(result: Any, is_record: torch.Tensor) -> Any:
-    """The logits of the record's tokens, or else the loss, or else nothing."""
-    parts = [*result.values()] if isinstance(result, Mapping) else result
-    parts = (
-        [each for each in parts if torch.is_tensor(each)]
-        if isinstance(parts, list | tuple)
-        else [parts]
-    )
+def _outputs(
+    way: Callable[[PackedBatch], Any], records: dict[str, Any], rows: int, length: int
+) -> list[Any] | None:
+    """For the record 1, in rows of the real shape that repeat the three in several orders.
+
+    None if the watched module is not called, and empty if its result shows nothing.
+    """
+    size = next(iter(records.values())).shape[1]
+    slots, places = np.divmod(np.tile(np.arange(length), (rows, 1)), size)
+    outputs = []
+    for order in (0, 1, 2), (2, 1, 0), (2, 1, 0), (0, 1, 2), (1, 0, 2):
+        owners = np.where(slots < length // (3 * size) * 3, np.take(order, slots % 3), 1)
+        columns = {name: each[owners, places] for name, each in records.items()}
+        start = order.index(1) * size
+        try:
+            with torch.random.fork_rng(devices=[]):
+                way(PackedBatch(columns, slots + 1, np.arange(rows)))
+        except _Called as call:
+            output = _observed(call, rows, length, slice(start, start + size - 1))
+        else:
+            return None
+        if output is None:
+            return []
+        outputs.append(output)
+    return outputs
+
+
+def _observed(call: _Called, rows: int, length: int, record: slice) -> Any:
+    """The logits of the record's tokens, or else the loss of whole rows, or else None. The rows
+    may have been joined, or have lost their last token to the labels."""
+    parts = [*call.result.values()] if isinstance(call.result, Mapping) else call.result
+    parts = [*filter(torch.is_tensor, parts if isinstance(parts, list | tuple) else [parts])]
+    sizes = rows * length, rows * length - 1, rows * (length - 1)
     for each in parts:
-        if each.dim() == 3 and each.shape[:2].numel() == is_record.numel():
-            return each.flatten(0, 1)[is_record.flatten().to(each.device)].float()
+        if each.dim() == 3 and each.shape[0] in (1, rows) and each.shape[:2].numel() in sizes:
+            return each[0, record].to(torch.float32, copy=True)
     losses = [each.float().sum() for each in parts if each.dim() < 2 and each.is_floating_point()]
-    return losses[0] if losses else torch.zeros(0)
+    has_rows = any(torch.is_tensor(each) and each.numel() in sizes for each in call.inputs)
+    return losses[0] if losses and has_rows else None
 
 
 @contextmanager
-def _evaluating(model: torch.nn.Module) -> Iterator[None]:
-    modes = [(each, each.training) for each in model.modules()]
-    model.eval()
-    try:
-        with torch.no_grad():
-            yield
-    finally:
-        for each, mode in modes:
-            each.train(mode)
+def _on_trial(model: torch.nn.Module, watched: torch.nn.Module) -> Iterator[None]:
+    """A call of `watched` has no dropout, and raises `_Called`. Weights that start at zero would
+    hide what the layers before them do, so they are random for this time."""
+
+    def begin(*_: object) -> None:
+        model.eval()
+
+    def end(_model: object, arguments: Any, options: Any, result: Any) -> NoReturn:
+        raise _Called([*arguments, *options.values()], result)
+
+    draws = torch.Generator().manual_seed(0)
+    with torch.no_grad(), ExitStack() as undo:
+        for module in reversed([*model.modules()]):
+            undo.callback(module.train, module.training)
+        for each in model.parameters():
+            is_plain = type(each) is torch.nn.Parameter and not each.is_meta
+            if is_plain and each.requires_grad and not each.any():
+                undo.callback(each.zero_)
+                each.copy_(_WEIGHT * torch.randn(each.shape, generator=draws, device="cpu"))
+        undo.enter_context(watched.register_forward_pre_hook(begin))
+        undo.enter_context(watched.register_forward_hook(end, with_kwargs=True))
+        begin()
+        yield

@@ -39,8 +39,8 @@ class Evaluation:
         it has gathered them, but the loss is that of a rank's whole batch."""
         trainer = self._feed.trainer
         if not self._is_checked:
-            self._feed.check_model(model, self.dataset, self.batch_size)
-            self._is_checked = True
+            self._is_checked = True  # The check may come here again.
+            self._feed.check_model(model, self.dataset, trains=False)
         rest = trainer.accelerator.gradient_state.remainder
         if rest <= 0 or self._loader.batches.tail != "pad":
             return predict(inputs)

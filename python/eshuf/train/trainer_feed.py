@@ -92,17 +92,31 @@ class Feed:
         takes_any = any(each.kind is each.VAR_KEYWORD for each in parameters.values())
         return set() if takes_any else set(names) - parameters.keys()
 
-    def check_model(self, model: Any, samples: Samples, rows: int) -> None:
-        """Raises ValueError if the samples are packed, and the model would mix their records."""
-        if isinstance(samples, Packed):
-            collate = self.collator_of(samples)
+    def check_model(self, model: Any, samples: Samples, *, trains: bool) -> None:
+        """Raises ValueError if the samples are packed, and the model would mix their records.
 
-            def forward(batch: Batch) -> Any:
-                inputs = self.trainer._prepare_inputs(collate(batch))
-                unknown = self._unknown_to_model(inputs)  # They are for a `compute_loss`.
-                return model(**{name: inputs[name] for name in inputs.keys() - unknown})
+        A subclass's whole step may count its calls, so it is tried only to avert a refusal.
+        """
+        if not isinstance(samples, Packed):
+            return
+        trainer, collate = self.trainer, self.collator_of(samples)
 
-            require_records_apart(model, forward, samples, rows)
+        def by_loss(batch: Batch) -> None:
+            inputs = trainer._prepare_inputs(collate(batch))
+            with trainer.compute_loss_context_manager():
+                trainer.compute_loss(model, inputs, num_items_in_batch=items_in(inputs))
+
+        def by_step(batch: Batch) -> None:
+            if trains:
+                trainer.training_step(model, inputs := collate(batch), items_in(inputs))
+            else:
+                trainer.prediction_step(model, collate(batch), True)
+
+        def items_in(inputs: Any) -> Any:
+            return trainer._get_num_items_in_batch([inputs], trainer.args.device)
+
+        rows = self.micro_batch if trains else trainer.args.eval_batch_size
+        require_records_apart(model, [by_loss, by_step], samples, rows)
 
     def training_loader(self, samples: Samples, number: int, count: int) -> EpochLoader:
         """For the pass with this number. Each of its batches is a list of `count` micro-batches."""

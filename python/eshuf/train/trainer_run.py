@@ -23,6 +23,7 @@ KEY = "eshuf"  # Among the states of a checkpoint's callbacks.
 
 _ENDLESS = ReduceLROnPlateau, GreedyLR  # These schedules have no length.
 _OUTGROWN = 1.01  # Packing and fractional repeats make equal epochs differ by less, or by a step.
+_RATES_COMPARED = 1000
 
 _STEP_IN_BATCH = (
     "gradient_accumulation_steps has changed within a step, so no checkpoint could say which "
@@ -176,7 +177,7 @@ class Run(TrainerCallback):
             trainer.control.should_epoch_stop = True
             return []
         if not self._given:
-            feed.check_model(trainer.model_wrapped, present.samples, feed.micro_batch)
+            feed.check_model(trainer.model_wrapped, present.samples, trains=True)
         batches: list[Any] = self._bookmark.take(step)
         self._given, self._in_hand = self._given + len(batches), len(batches)
         return batches
@@ -209,20 +210,36 @@ class Run(TrainerCallback):
             self._reschedule(before.steps, self._plan)
 
     def _reschedule(self, planned: int, plan: Plan) -> None:
-        """From here on, the rates are those of a schedule that had this length from the start."""
-        trainer, own = self._trainer, self._trainer.lr_scheduler
+        """From here on, the rates are those of a schedule that had this length from the start.
+        One that is not what `create_scheduler` makes has no known length, and stays as it is."""
+        own = self._trainer.lr_scheduler
         if isinstance(own, LambdaLR):
-            trainer.lr_scheduler = None
-            trainer.create_scheduler(plan.steps)
-            own.lr_lambdas, trainer.lr_scheduler = trainer.lr_scheduler.lr_lambdas, own
-            groups = own.optimizer.param_groups
-            for group, base, rate in zip(groups, own.base_lrs, own.lr_lambdas, strict=True):
-                group["lr"] = base * rate(own.last_epoch)
-        elif not isinstance(own, _ENDLESS) and plan.steps > _OUTGROWN * planned + plan.passes:
+            if _have_same_rates(own, self._scheduler_for(planned), planned):
+                own.lr_lambdas = self._scheduler_for(plan.steps).lr_lambdas
+                groups = own.optimizer.param_groups
+                for group, base, rate in zip(groups, own.base_lrs, own.lr_lambdas, strict=True):
+                    group["lr"] = base * rate(own.last_epoch)
+        elif (
+            not isinstance(own, _ENDLESS)
+            and plan.steps > _OUTGROWN * planned + plan.passes
+            and type(own) is type(self._scheduler_for(planned))
+        ):
             raise ValueError(
                 f"the schedule of {type(own).__name__} has {planned} steps, and the run turns out "
                 f"to have {plan.steps}: give max_steps, or `epochs` as a list"
             )
+
+    def _scheduler_for(self, steps: int) -> Any:  # noqa: ANN401
+        """What `create_scheduler` makes. The trainer and its optimizer stay as they were."""
+        trainer, groups = self._trainer, self._trainer.optimizer.param_groups
+        own, settings = (trainer.lr_scheduler, trainer._created_lr_scheduler), [*map(dict, groups)]
+        trainer.lr_scheduler = None
+        trainer.create_scheduler(num_training_steps=steps)
+        made = trainer.lr_scheduler
+        trainer.lr_scheduler, trainer._created_lr_scheduler = own
+        for group, saved in zip(groups, settings, strict=True):
+            group.update(saved)
+        return made
 
     def end_loop(self) -> None:
         """Its loader workers end with it."""
@@ -288,6 +305,15 @@ class Run(TrainerCallback):
             self._trained = self._bookmark.state_dict()
         self.end_loop()
         self.note_place()
+
+
+def _have_same_rates(own: LambdaLR, other: object, steps: int) -> bool:
+    tried = range(0, steps, 1 + steps // _RATES_COMPARED)
+    return isinstance(other, LambdaLR) and all(
+        rate(step) == its_rate(step)
+        for rate, its_rate in zip(own.lr_lambdas, other.lr_lambdas, strict=False)
+        for step in tried
+    )
 
 
 def _next_epoch(epochs: Iterator[Epoch], number: int) -> Epoch:
