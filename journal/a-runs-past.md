@@ -11,6 +11,6 @@
 | Never shuffle a mixture ahead | Each epoch would wait for its shuffle. So the early answer is a guess, and the epoch is planned again if it changes. |
 
 **What failed.** The first rule asked each stage to start where the last had ended. That refused two sound runs of the tests: one took an earlier, untouched stretch of the same pass, and one skipped an epoch.
-So the match keeps the stretches that were taken.
+So the match keeps the stretches that were taken, [until they cover a pass](bugs/runs/a-gap-in-a-pass-is-forgotten.md).
 
 A wrong guess costs one shuffle. Its job stays until `keep_last` or its expiry removes it, since another run may be reading it. Matches of earlier releases have no past, and resume as they did.

@@ -1,6 +1,7 @@
 """A run's match saves what it has taken, and a resume or a later stage goes on from that."""
 
 import json
+from collections import Counter
 
 import pytest
 from plain_epochs import client_of
@@ -43,6 +44,12 @@ def train(cluster, names):
     return run
 
 
+def spread_of(epochs):
+    """How much more often one record has come than another."""
+    counts = Counter(record for epoch in epochs for record in epoch)
+    return max(counts.values()) - (min(counts.values()) if len(counts) == COUNT else 0)
+
+
 def assert_each_once(epochs):
     records = [record for epoch in epochs for record in epoch]
     assert len(records) == len({*records}) == COUNT
@@ -78,7 +85,7 @@ def test_a_match_of_an_earlier_release_has_its_past_from_the_mixture(cluster, na
 @pytest.mark.parametrize("by_pattern", [False, True])
 @pytest.mark.parametrize(
     "amounts",
-    [{"repeat": [0.05]}, {"repeat": [0.6]}, {"mixture": lambda _: {"repeat": [0.05]}}],
+    [{"repeat": [0.05]}, {"repeat": [0.55]}, {"mixture": lambda _: {"repeat": [0.05]}}],
     ids=["less", "more", "a wrong past"],
 )
 def test_other_amounts_are_refused_with_the_way_on(cluster, train, names, amounts, by_pattern):
@@ -88,6 +95,30 @@ def test_other_amounts_are_refused_with_the_way_on(cluster, train, names, amount
         train(3, web, **amounts)
     cluster.run("dataset", "add", f"{names[0]}-new", "-", input=b"new\n")
     assert_each_once(before + train(3, web, mixture=[{"repeat": [0.1]}] * 2 + [{"repeat": [0.8]}]))
+
+
+@pytest.mark.parametrize(
+    "repeats", [[0.1, 0.1, 0.25, 0.25, 0.25], [0.5, 1, 0.125], [0.5, 1, 0.6]], ids=str
+)
+def test_an_unfinished_pass_outlasts_later_amounts(train, repeats):
+    epochs = [train(end, repeat=[each])[0] for end, each in enumerate(repeats[:-1], 1)]
+    assert max(spread_of(epochs[:end]) for end in range(1, len(repeats))) == 1
+    with pytest.raises(RefusedError, match="would come again before others have come"):
+        train(len(repeats), repeat=repeats[-1:])
+
+
+@pytest.mark.parametrize(
+    "repeats", [[0.5, 1, 0.25, 0.25, 0.25], [0.1, 0.1, 0.6, 0.6], [1, 0.6, 0.6, 0.6]], ids=str
+)
+def test_other_amounts_that_repeat_no_record_early_go_on(train, repeats):
+    epochs = [train(end, repeat=[each])[0] for end, each in enumerate(repeats, 1)]
+    assert max(spread_of(epochs[:end]) for end in range(1, len(repeats) + 1)) == 1
+
+
+def test_a_run_may_skip_epochs(cluster, names):
+    numbers = [0, 4, 5, 6, 7]
+    epochs = client_of(cluster).epochs(names[0], numbers, seed=1, repeat=[0.3])
+    assert [epoch.number for epoch in epochs] == numbers
 
 
 def test_what_was_taken_outlasts_a_stage_without_the_dataset_and_a_new_name(cluster, train, names):

@@ -1,12 +1,18 @@
-"""What a run has taken of its datasets, so that a later stage repeats nothing by mistake."""
+"""What a run has taken of its datasets, so that a later stage repeats nothing by mistake.
 
-import math
-from typing import Any, NamedTuple
+Each record has one place from 0 to 1, in every pass over its dataset: see docs/internals/order.md.
+"""
+
+from collections.abc import Sequence
+from itertools import pairwise
+from typing import Any, NamedTuple, TypeAlias
 
 from eshuf.errors import RefusedError
 from eshuf.match import Fields, Match, digests_in, spellings
 
-_ROUNDING = 1e-8  # Repeats have nine decimals.
+_DECIMALS = 9  # Of a repeat.
+
+_Stretches: TypeAlias = Sequence[Sequence[float]]  # The start and end of each, as places.
 
 
 class _Taking(NamedTuple):
@@ -16,13 +22,14 @@ class _Taking(NamedTuple):
     seed: str
     epoch: int
     holdout: str  # Empty without one.
-    start: float  # In passes over the dataset, as are all the rest.
+    start: float  # In passes over the dataset. So is the next.
     end: float
-    stretches: list[list[float]]  # The start and end of all that the run has taken, without gaps.
+    ahead: _Stretches  # Where the records have come once more than elsewhere.
+    has_jumped: bool = False  # Other amounts have moved the start since all had come equally often.
 
 
 class Takings:
-    """It keeps only those that bind a later stage: they end within a pass, or have a holdout."""
+    """It keeps only those that bind a later stage: with an unfinished pass, or a holdout."""
 
     def __init__(self, stage: str, seed: str, match: Match | None) -> None:
         self._stage, self._seed = stage[:16], seed
@@ -40,8 +47,8 @@ class Takings:
         by_digest = {self._digests.get(name): name for name in self._taken}
         taken = dict(self._taken)
         for (name, digest), source in zip(digests.items(), preview["sources"], strict=False):
-            start, end = source["start"], round(source["start"] + source["repeat"], 9)
-            now = _Taking(self._stage, self._seed, number, holdout, start, end, [[start, end]])
+            start, end = source["start"], round(source["start"] + source["repeat"], _DECIMALS)
+            now = _Taking(self._stage, self._seed, number, holdout, start, end, _arc(start, end))
             for known in sorted(
                 self._taken.keys() & {by_digest.get(digest), *spellings(name, preview)}
             ):
@@ -49,7 +56,7 @@ class Takings:
                 _require_same_holdout(name, last := self._taken[known], now)
                 if self._digests.get(known) == digest and last.seed == now.seed:
                     now = _after(name, last, now)
-            if now.holdout or not _is_whole(now.end):
+            if now.holdout or now.ahead:
                 taken[name] = now
         self._taken, self._digests = taken, self._digests | digests
         return {name: [*each] for name, each in taken.items()}
@@ -65,38 +72,50 @@ def _require_same_holdout(name: str, last: _Taking, now: _Taking) -> None:
 
 
 def _after(name: str, last: _Taking, now: _Taking) -> _Taking:
-    """`now` with the stretches of `last`, which is of the same records in the same order."""
+    """`now` counted together with `last`, which is of the same records in the same order."""
     if last.stage == now.stage and now.epoch <= last.epoch:  # It is resumed, or shuffled again.
         return last
-    if _is_whole(last.end) or _is_whole(now.end - now.start):  # Each record comes equally often.
+    if not last.ahead:
         return now
-    if (now.epoch, now.end) != (last.epoch, last.end) and _repeats_early(last, now):
+    if (now.epoch, now.end) == (last.epoch, last.end):  # Another request has given the same epoch.
+        return now._replace(ahead=last.ahead, has_jumped=last.has_jumped)
+    counts = _counts([*last.ahead, *now.ahead])
+    least, most = min(counts.values()), max(counts.values())
+    has_jumped = last.has_jumped or not _goes_on(last, now)
+    if has_jumped and most - least > 1:
         raise RefusedError(
             f"the run has taken {name} up to {last.end:g} passes by epoch {last.epoch}, and with "
-            f"these amounts epoch {now.epoch} would start at {now.start:g}, so records would come "
-            "again before others have come. To change amounts, give `mixture`, with the earlier "
-            "ones for the earlier epochs. If you mean to repeat records, leave out `match`"
+            f"these amounts epoch {now.epoch} would go from {now.start:g} to {now.end:g}, so "
+            "records would come again before others have come. To change amounts, give `mixture`, "
+            "with the earlier ones for the earlier epochs, from a checkpoint before they changed. "
+            "If you mean to repeat records, leave out `match`"
         )
-    joined: list[list[float]] = []
-    for start, end in sorted([*last.stretches, *now.stretches]):
-        if joined and start < joined[-1][1] + _ROUNDING:
-            joined[-1] = [joined[-1][0], max(end, joined[-1][1])]
-        elif end > math.floor(now.start):  # Earlier passes are over.
-            joined.append([start, end])
-    return now._replace(stretches=joined)
+    ahead: list[list[float]] = []
+    for (start, end), count in counts.items():
+        if least < count == most:
+            ahead.append([ahead.pop()[0] if ahead and ahead[-1][1] == start else start, end])
+    return now._replace(ahead=ahead, has_jumped=has_jumped and bool(ahead))
 
 
-def _repeats_early(last: _Taking, now: _Taking) -> bool:
-    """Each pass has all records in another order, so one that is begun early repeats some too. An
-    equal repeat only skips epochs."""
-    if any(min(end, now.end) - max(start, now.start) > _ROUNDING for start, end in last.stretches):
-        return True
-    is_within_pass = math.floor(last.end) <= now.start and now.end <= math.ceil(last.end)
-    is_next = abs(now.start - last.end) < _ROUNDING
-    is_equal = abs((now.end - now.start) - (last.end - last.start)) < _ROUNDING
+def _goes_on(last: _Taking, now: _Taking) -> bool:
+    """Whether `now` starts where `last` ended, or has only skipped epochs, as its user chose."""
+    is_equal = not round((now.end - now.start) - (last.end - last.start), _DECIMALS)
     skips = now.start > last.end and (is_equal or last.stage == now.stage)
-    return not (is_within_pass or is_next or skips)
+    return skips or _place(now.start) == _place(last.end)
 
 
-def _is_whole(passes: float) -> bool:
-    return abs(passes - round(passes)) < _ROUNDING
+def _place(passes: float) -> float:
+    return round(passes % 1, _DECIMALS) % 1
+
+
+def _arc(start: float, end: float) -> _Stretches:
+    """The places that an epoch has once more than the others."""
+    start, end = _place(start), _place(end)
+    stretches = [[start, end]] if start <= end else [[0, end], [start, 1]]
+    return [each for each in stretches if each[0] < each[1]]
+
+
+def _counts(stretches: _Stretches) -> dict[tuple[float, float], int]:
+    """How many of the stretches have each part of a pass, in its order."""
+    cuts = sorted({0.0, 1.0}.union(*stretches))
+    return {(a, b): sum(start <= a < end for start, end in stretches) for a, b in pairwise(cuts)}
