@@ -1,10 +1,13 @@
 """`follow` refuses a wrapper that reads it ahead of training, and takes all others."""
 
 import collections
+import contextlib
 import itertools
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from open_bugs import open_bug, the_bug
 
 from eshuf import Batches, Bookmark
 
@@ -92,6 +95,68 @@ def test_other_wrappers_give_the_pass_and_resume_exactly(epochs, name):
         (resumed := Bookmark()).load_state_dict(bookmark.state_dict())
         assert (len(epochs[0]) if resumed.epoch else resumed.steps(batches).start()) == len(trained)
     assert trained == [*epochs[0]]
+
+
+def without_the_first(batches):
+    yield from itertools.islice(batches, 1, None)
+
+
+def reporting(batches):
+    for step, _ in enumerate(batches, 1):
+        if step % 10 == 0 or step % 15 == 0:
+            yield step
+
+
+def merging_in_place(batches):
+    for batch in (batches := iter(batches)):
+        batch += next(batches)
+        yield batch
+
+
+class Peeking:
+    def __init__(self, batches):
+        self.batches = itertools.chain([next(batches := iter(batches))], batches)
+
+    def __iter__(self):
+        return self
+
+    def __next__(self):
+        return next(self.batches)
+
+
+@pytest.mark.filterwarnings("ignore:if .* prefetches")
+@pytest.mark.parametrize(
+    ("wrap", "count"),
+    [(without_the_first, 99), (reporting, 13), (merging_in_place, 50), (Peeking, 100)],
+)
+def test_a_wrapper_that_holds_nothing_back_may_have_any_pace(epochs, wrap, count):
+    assert len([*wrap(Bookmark().follow(Batches(epochs[0], 1, tail="drop")))]) == count
+
+
+def test_a_wrapper_that_may_be_a_prefetcher_gets_one_warning(epochs):
+    loop = Bookmark().follow(Batches(epochs[0], 1, tail="drop"))
+    with pytest.warns(UserWarning, match=r"if queued prefetches.*bookmark\.take") as warned:
+        list(queued(map(tuple, loop), 2))
+    assert len(warned) == 1
+
+
+@open_bug("it cannot be told from a loop that has trained on what it has read")
+@pytest.mark.filterwarnings("ignore:if .* prefetches")
+@pytest.mark.parametrize(
+    "wrap",
+    [
+        lambda batches: queued(map(tuple, batches), 2),
+        lambda batches: queued(batches, 64),
+        lambda batches: ThreadPoolExecutor(1).map(len, batches),
+    ],
+    ids=["converting", "deep", "an executor"],
+)
+def test_every_prefetcher_is_refused(epochs, wrap):
+    items, loop = [], Bookmark().follow(Batches(epochs[0], 1, tail="drop"))
+    with contextlib.suppress(RuntimeError):
+        items += wrap(loop)
+    with the_bug():
+        assert len(items) < 100
 
 
 def test_a_profiler_stays_in_place(epochs):

@@ -327,6 +327,7 @@ class _FollowedLoop(_StepLoop):
             step = self._read()
             if prefetcher := self._read_ahead.prefetcher:
                 raise RuntimeError(f"{prefetcher} reads `follow` ahead of training: {_USE_STEPS}")
+            self._read_ahead.warn_of_suspect(f"a resume will skip batches: {_USE_STEPS}")
             batch = bookmark.take(step)
         except StopIteration:
             self._read_ahead.stop()
@@ -338,7 +339,7 @@ class _FollowedLoop(_StepLoop):
                 bookmark._followed = None
             raise
         self._note_move()
-        self._read_ahead.note_read(sys._getframe().f_back)
+        self._read_ahead.note_read(sys._getframe().f_back, batch)
         return batch
 
     def _note_move(self) -> None:

@@ -1,0 +1,13 @@
+# `follow` refused sound loops
+
+Severity: failure. Fixed in 0.6.0.
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A filter whose first batch was empty, and a training generator that reports at uneven steps, were refused as prefetchers. No release had it.
+
+**Cause.** Counts of reads cannot tell a batch that is dropped from one that is held back.
+
+**Fix.** A wrapper is refused only if it also [gives out an earlier batch](../../prefetchers-behind-follow.md). A prefetcher that converts its batches now gets only a warning.
+
+**Test.** `test_a_wrapper_that_holds_nothing_back_may_have_any_pace`. `test_every_prefetcher_is_refused` shows what stays open.
