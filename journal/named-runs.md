@@ -13,7 +13,7 @@ The default name is a hash of the request as written, without exclusions, `--aft
 | Forks without a name | One run; keep the ancestors | An epoch with `--after` still counts only against those that led to it. A fork's epoch often cannot be made again once its parent is gone. A plain epoch now counts against all, which ends the leak of a run that goes on without the flag. |
 | Jobs of 0.5.0, which do not know how they were written | Leave them; one series for each team and seed; look in the old series too | The last. Leaving them leaks N epochs for each run. One series for each seed would read the jobs of all runs with the seed 42 at each commit. |
 | Python pins patterns and weights to names and repeats | Send the request twice; send the name | The default name is an ordinary value of `run`, with the prefix `auto:`, and the match keeps it. |
-| The name of a run with `mixture=` | All phases; none; the first | The first. Phases may be added, and a function has no last one. |
+| The name of a run with `mixture=` | All phases; none; the first | The first. Phases may be added, and a function has no last one. [A list now counts whole](bugs/runs/annealing-ablation-removes-epochs.md). |
 
 **Cost.** Two unnamed runs that differ only in exclusions are now one run. Three tests of such ablations now name theirs. That was a mistake, and [was taken back](bugs/runs/unnamed-runs-remove-each-other.md).
 

@@ -77,8 +77,8 @@ def has_pattern(fields: Fields) -> bool:
     return any(map(is_pattern, fields["datasets"]))
 
 
-def find_match(fields: Fields, post: Callable[[Fields], Fields], first: int | None = None) -> Match:
-    """`first` is the number of a series' first epoch."""
+def find_match(fields: Fields, post: Callable[[Fields], Fields], call: str = "") -> Match:
+    """Ranks agree only with each other's calls that are described alike."""
     preview = post(fields | {"dry_run": True})
     found = {"datasets": preview["datasets"], "repeat": [s["repeat"] for s in preview["sources"]]}
     if fields.get("consumed"):
@@ -92,7 +92,7 @@ def find_match(fields: Fields, post: Callable[[Fields], Fields], first: int | No
         match["name"] = preview["run"]
     if not has_pattern(fields):
         match["patterns"] = {}
-    return dict(agreed(f"{match['request']} {first}", match))
+    return dict(agreed(f"{match['request']} {call}", match))
 
 
 def plain_match(fields: Fields) -> Match:

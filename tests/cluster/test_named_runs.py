@@ -124,6 +124,36 @@ def test_an_ablation_removes_no_epoch_of_another(team, client, slow, way):
     await_epochs(team, [0, 3, 4])
 
 
+def test_a_run_with_other_later_mixtures_removes_no_epoch_of_another(team, client):
+    for count, later in (3, 0.2), (6, 0.1):
+        mixture = [{"repeat": [0.3]}] + [{"repeat": [later]}] * 9
+        list(client.epochs("web", range(count), seed=1, keep_last=2, mixture=mixture))
+    await_epochs(team, [1, 2, 4, 5])
+
+
+@pytest.mark.parametrize("before", ["this release", "an earlier one"])
+def test_a_run_stays_one_when_it_resumes_with_more_mixtures(team, client, before):
+    run, mixture = {"seed": 1, "keep_last": 2}, [{"repeat": [0.1]}] * 2
+    *_, last = client.epochs("web", range(2), mixture=mixture, **run)
+    match = {key: each for key, each in last.match.items() if key != "name" or "this" in before}
+    mixture += [{"repeat": [0.2]}] * 2
+    list(client.epochs("web", range(2, 4), mixture=mixture, match=match, **run))
+    await_epochs(team, [2, 3])
+
+
+def test_a_resumed_run_removes_what_it_had_shuffled_on_a_wrong_guess(team, client):
+    for dataset in "code", "books":
+        team.run("dataset", "add", dataset, "-", input=dataset.encode())
+    mixture = [{}, {"datasets": ["code"]}, {}, {}]
+    run = {"seed": 1, "keep_last": 2, "mixture": mixture}
+    match = next(client.epochs("web", range(4), **run)).match
+    for job in team.json("jobs")["jobs"]:
+        client.job(job["job"]).wait()
+    mixture[1] = {"datasets": ["books"]}
+    list(client.epochs("web", range(1, 4), match=match, **run))
+    await_epochs(team, [2, 3])
+
+
 @pytest.mark.parametrize("is_same", [False, True])
 def test_a_run_on_a_replaced_dataset_removes_only_epochs_of_the_same_records(team, is_same):
     flags = "web", "--seed=1", "--keep-last=1"

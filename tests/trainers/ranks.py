@@ -204,6 +204,20 @@ def matched_before_the_group(join, rank, name, binary):
     return in_turn(lambda: read(EpochDataset(epoch, 10, tail="short")))
 
 
+def matched_after_a_look(join, rank, name, binary, looked_at, phases):
+    def length(numbers):
+        mixture = (lambda _: {}) if phases else None
+        return len(next(eshuf.Client().epochs(f"{name}-*", numbers, seed=1, mixture=mixture)))
+
+    join()
+    if rank == 0:
+        length(looked_at)
+        command = [binary, "dataset", "add", f"{name}-late", "-"]
+        subprocess.run(command, input=b"late\n", check=True, stdout=subprocess.DEVNULL)
+    dist.barrier()
+    return in_turn(lambda: length(range(2)))
+
+
 def matched_in_rounds(join, rank, name, binary, numbers):
     """Each rank adds a dataset as soon as it has matched."""
 

@@ -5,7 +5,7 @@ import itertools
 import pytest
 from plain_epochs import client_of
 
-from eshuf import Client, RefusedError
+from eshuf import Client, QuotaError, RefusedError
 from harness import add_team, wait_until
 
 RECORDS = b"".join(b"%099d\n" % number for number in range(1000))  # 100 kB
@@ -63,6 +63,19 @@ def test_an_epoch_takes_the_room_of_its_twin_from_before_a_takedown(cluster, tea
     match = next(client.epochs("web", range(2), **run)).match
     assert len(team.json("jobs")["jobs"]) == 2
     assert len(next(client.epochs("web", [1], exclude={"web": [3]}, match=match, **run))) == 999
+
+
+def test_a_takedown_without_a_match_is_told_how_to_make_room(cluster, team, client):
+    cluster.run("team", "set", team.name, "--max-stored", "350kB")
+    run = {"seed": 1, "keep_last": 2}
+    *_, last = client.epochs("web", range(2), **run)
+    hasty, run = (
+        Client(cluster.url, team.token, patience_seconds=1),
+        run | {"exclude": {"web": [3]}},
+    )
+    with pytest.raises(QuotaError, match=r"saved `match`.*`run`.*eshuf rm"):
+        next(hasty.epochs("web", [2], **run))
+    assert len(next(client.epochs("web", [2], match=last.match, **run))) == 999
 
 
 def test_an_administrators_run_leaves_other_teams_epochs_alone(cluster, team, client, name):

@@ -12,6 +12,7 @@ from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
+from open_bugs import open_bug, the_bug
 
 from eshuf import Batches, Client, open_folder
 from harness import PATIENCE_S, new_name, write_records
@@ -253,6 +254,25 @@ def test_ranks_match_a_pattern_anew_and_alike_at_each_call(store, cluster, name)
     arguments = {"name": name, "binary": cluster.binary, "numbers": [0, 0, 1]}
     with started(store, "matched_in_rounds", 2, cluster.environment, **arguments) as ranks:
         assert outcomes(ranks) == [[[1] * 3, [3] * 3, [5] * 3]] * 2
+
+
+def lengths_after_a_look(store, cluster, name, **arguments):
+    cluster.run("dataset", "add", f"{name}-first", "-", input=b"first\n")
+    arguments |= {"name": name, "binary": cluster.binary}
+    with started(store, "matched_after_a_look", 2, cluster.environment, **arguments) as ranks:
+        return outcomes(ranks)
+
+
+@pytest.mark.parametrize("phases", [False, True])
+def test_ranks_match_alike_after_one_has_looked_at_an_epoch(store, cluster, name, phases):
+    assert lengths_after_a_look(store, cluster, name, looked_at=[0], phases=phases) == [2, 2]
+
+
+@open_bug("the call looks like that of a rank that is one round ahead")
+def test_ranks_match_alike_after_one_has_made_the_runs_call_alone(store, cluster, name):
+    one, other = lengths_after_a_look(store, cluster, name, looked_at=[0, 1], phases=False)
+    with the_bug():
+        assert one == other
 
 
 def test_ranks_without_a_process_group_need_one_match_for_a_pattern(cluster, name):

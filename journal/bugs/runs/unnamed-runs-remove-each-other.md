@@ -21,5 +21,6 @@ succeeds another only if it has that input, descends from it by `after`, or list
 **Tests.** `test_an_ablation_removes_no_epoch_of_another` and `test_a_run_on_a_replaced_dataset_removes_only_epochs_of_the_same_records`. The tests of ablations at a quota are unnamed again.
 Two tests had asked that a run stay one through a takedown or a grown pattern with neither a name nor a match. Those are the very requests of an ablation, so they now give one or the other.
 
-**Cost.** A run that changes its records without a name, `--after` or a match leaves its last epochs behind, as in 0.5.0. A fork that resumes a baseline's checkpoint with more exclusions
+**Cost.** A run that changes its records without a name, `--after` or a match leaves its last epochs behind, as in 0.5.0. If they fill its quota, the error names the ways on.
+A fork that resumes a baseline's checkpoint with more exclusions
 still looks like a takedown, and counts against that baseline.

@@ -26,6 +26,12 @@ from eshuf.read.prefetch import start
 _POLL_SECONDS = 20
 _ANSWER_SECONDS = 5
 
+_MAKE_ROOM = (
+    "If this run has had other datasets, mixtures or exclusions, keep_last removes its earlier "
+    "epochs only if it gives its saved `match`, or has had one name as `run` from its start. "
+    "Otherwise find them with `eshuf jobs`, and remove them with `eshuf rm`"
+)
+
 
 class JobOptions(TypedDict, total=False):
     shards: int
@@ -224,10 +230,11 @@ class Client:
         upcoming = (whole_number(x, "an epoch's number") for x in in_order(numbers, "numbers"))
         if (number := next(upcoming, None)) is None:
             return
+        end = numbers[-1] if isinstance(numbers, Sequence) else None
         if mixture is None:
-            series = Series(self._post_job, fields, match, number)
+            series = Series(self._post_job, fields, match, number, end)
         else:
-            series = PhasedSeries(self._post_job, fields, match, number, mixture)
+            series = PhasedSeries(self._post_job, fields, match, number, end, mixture)
         last: Job | None = None
         while number is not None:
             job, epoch = self._open_in_series(series, number)
@@ -239,6 +246,8 @@ class Client:
                     # the next would then push out, and so on for ever.
                     if not ("keep_last" in options and last and last._is_removed()):
                         series.submit(number)
+                        if epoch.match:  # A resume must know of this job, if it is a wrong guess.
+                            epoch.match["inputs"] = series.inputs
             last = job
             yield epoch
 
@@ -280,7 +289,11 @@ class Client:
             with contextlib.suppress(QuotaError):
                 return series.submit(number)
             self._remove_all(spent)
-        return series.submit(number)
+        try:
+            return series.submit(number)
+        except QuotaError as error:
+            error.args = (f"{error}. {_MAKE_ROOM}",)
+            raise
 
     def _remove_all(self, jobs: list[str]) -> None:
         while jobs:

@@ -66,6 +66,7 @@ class PhasedSeries(Series):
         fields: Fields,
         match: Match | None,
         first: int,
+        last: int | None,
         mixtures: Mixtures,
     ) -> None:
         self._mixtures = mixtures
@@ -76,9 +77,10 @@ class PhasedSeries(Series):
         self._given: dict[str, list[str]] = {}  # By pattern. So is the next.
         self._found: dict[str, list[str]] = {}
         self._awaited: set[str] = set()  # Excluded names that a later epoch has.
+        self._name: str | None = None
         self._must_have_matched = False
         self._has_looked_ahead = False
-        super().__init__(post, fields, match, first)
+        super().__init__(post, fields, match, first, last)
 
     def __getstate__(self) -> Fields:
         """A loader's worker submits only epochs that are planned, and cannot pickle a lambda."""
@@ -103,6 +105,7 @@ class PhasedSeries(Series):
     def pin(self, match: Match) -> None:
         require_own(self._fits(match))
         self._given, self._plans, self._phases = match["patterns"], [], []
+        self._name = match.get("name")
         self._recall(match)
         last = match.get("epoch", -1)  # Earlier releases saved no mixtures.
         for number in range(last + 1 if last <= self._first else self._first):
@@ -140,6 +143,7 @@ class PhasedSeries(Series):
             if not callable(self._mixtures) and not self._has_looked_ahead:
                 self._refuse_disguised_from(number + 1, match["digests"])
                 self._has_looked_ahead = True
+        match = match | {"name": self._default_name()}
         return match, not match["patterns"].keys() <= self._given.keys()
 
     def _note(self, name: str) -> str | None:
@@ -174,9 +178,25 @@ class PhasedSeries(Series):
         return fields | {"consumed": None} if number == 0 and self._begins_run else fields
 
     def _run_name(self) -> str:
-        """By default it follows from the first mixture alone, since more may be added."""
-        key = request_key({"request": self._stage, "first": request_key(self._phase(0))})
-        return str(self._fields.get("run") or f"auto:{key[:16]}")
+        return str(self._fields.get("run") or self._default_name())
+
+    def _default_name(self) -> str:
+        """It follows from the mixtures that are known as the run begins, which of a function is
+        only the first. The match keeps it, since they may change."""
+        if self._name is None:
+            named = {"request": self._stage, "first": request_key(self._phase(0))}
+            if not self.given or not self._fits(self.given):  # Earlier releases saved no name.
+                named |= self._listed_changes()
+            self._name = f"auto:{request_key(named)[:16]}"
+        return self._name
+
+    def _listed_changes(self) -> dict[str, str]:
+        """A hash of each listed mixture that differs from the one before, by its epoch."""
+        keys = []
+        with contextlib.suppress(TypeError, ValueError):  # The rest may not be decided yet.
+            for number in range(0 if callable(self._mixtures) else len(self._mixtures)):
+                keys.append(request_key(self._ask(number)))
+        return {str(n): key for n, key in enumerate(keys) if n and key != keys[n - 1]}
 
     def _plan_of(self, number: int) -> _Plan:
         while len(self._plans) <= max(number, 0):
@@ -275,7 +295,7 @@ class PhasedSeries(Series):
         if pattern not in self._found:
             names = self._post(_preview_of(pattern))["datasets"]
             names = [name for name in names if is_past and name in self._noted] or names
-            self._found[pattern] = agreed(f"{self._stage} {self._first} {pattern}", names)
+            self._found[pattern] = agreed(f"{self._stage} {self._call} {pattern}", names)
         return self._found[pattern]
 
     def _excluded_from(self, plan: _Plan) -> dict[str, list[int]]:

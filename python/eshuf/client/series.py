@@ -34,13 +34,19 @@ def _without_team(name: str) -> str:
 class Series:
     """`post` sends the fields of POST /v1/jobs, and `fields` are those that all epochs share.
 
-    `first` is the number of the epoch that this process begins with.
+    `first` is the number of the epoch that this process begins with, and `last`, if known, of the
+    one that it ends with. They tell one rank's look at an epoch from the run of all ranks.
     """
 
     _changes_mixture = False
 
     def __init__(
-        self, post: Callable[[Fields], Fields], fields: Fields, match: Match | None, first: int
+        self,
+        post: Callable[[Fields], Fields],
+        fields: Fields,
+        match: Match | None,
+        first: int,
+        last: int | None,
     ) -> None:
         if any(fields.get(name) for name in ("consumed", "after", "recipe")):
             raise ValueError(
@@ -48,6 +54,7 @@ class Series:
                 "Give `mixture` instead, or call `submit` for each epoch"
             )
         self._post, self._first, self.given = post, first, match
+        self._call = f"epochs {first} to {last}"
         self._begins_run = first == 0 and not match
         self._request = fields | {"exclude": None} if self._changes_mixture else fields
         self._excluded: dict[str, list[int]] = fields.get("exclude") or {}
@@ -127,7 +134,7 @@ class Series:
             map(request.get, ("exclude", "repeat", *AMOUNTS))
         )
         if match or counts_places or has_pattern(request):
-            own = match or find_match(request, self._preview_first, self._first)
+            own = match or find_match(request, self._preview_first, self._call)
             self.pin(own if match else own | {"noted": self._noted})
         elif self._noted or request.get("keep_last") or request.get("holdout"):
             self.pin(plain_match(request) | {"noted": self._noted})
