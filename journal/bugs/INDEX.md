@@ -662,12 +662,14 @@
 
 | bug | severity | fixed in |
 |---|---|---|
+| [An ablation of later mixtures removed another run's epochs](runs/annealing-ablation-removes-epochs.md) | loss | 0.6.0 |
 | [`--keep-last` let a fork remove the main run's epoch](runs/fork-removes-plain-epoch.md) | loss | 0.5.0 |
 | [`--keep-last` removed the only epoch of another branch](runs/keep-last-removes-another-branch.md) | loss | 0.5.0 |
 | [`--keep-last` removed later epochs for earlier ones](runs/keep-last-removes-later-epochs.md) | loss | 0.3.0 |
 | [Under a full quota, `epochs` removed an epoch that `keep_last` keeps](runs/quota-removes-kept-epochs.md) | loss | 0.3.0 |
 | [A Python run removed the epochs of other runs](runs/run-removes-another-runs-epoch.md) | loss | 0.5.0 |
 | [Unnamed runs removed each other's epochs](runs/unnamed-runs-remove-each-other.md) | loss | 0.6.0 |
+| [A run forgot the gaps in a pass](runs/a-gap-in-a-pass-is-forgotten.md) | wrong answer | 0.6.0 |
 | [A run trained on the rest of a document that it had just excluded](runs/carry-of-an-excluded-document.md) | wrong answer | 0.5.0 |
 | [A copy of a dataset passed for a new source, and its excluded records came back](runs/copy-of-a-dataset-is-a-new-source.md) | wrong answer | 0.5.0 |
 | [Dask's row numbers made a holdout by content go by position](runs/dask-index-in-holdout.md) | wrong answer | 0.5.0 |
@@ -730,6 +732,7 @@
 | [A small holdout by content with a huge repeat took minutes on a cluster](runs/holdout-by-content-huge-repeat.md) | minor | 0.3.0 |
 | [After a takedown, a run keeps its old epochs](runs/takedown-keeps-old-phases.md) | minor | 0.5.0 |
 | [A resume after a takedown failed with two hashes](runs/takedown-stops-a-resume.md) | minor | 0.6.0 |
+| [An epoch that was shuffled on a wrong guess was never removed](runs/wrong-guess-is-never-removed.md) | minor | 0.6.0 |
 
 ## teams
 
@@ -874,6 +877,7 @@
 | [A preview after a numbered pass is still saved in two cases](trainers/numbered-preview-is-still-saved.md) | wrong answer | 0.6.0 |
 | [One process of several read as the only rank](trainers/one-of-several-read-as-the-only-rank.md) | wrong answer | 0.6.0 |
 | [`StatefulDataLoader` repeated an epoch, or lost records out of order](trainers/other-loaders-lose-batches.md) | wrong answer | 0.3.0 |
+| [A subclass's schedule was replaced in mid-run](trainers/own-schedule-is-replaced.md) | wrong answer | 0.6.0 |
 | [Packed records saw each other](trainers/packed-records-see-each-other.md) | wrong answer | 0.6.0 |
 | [Packed tokens saw masked ones](trainers/packed-tokens-see-masked-ones.md) | wrong answer | 0.6.0 |
 | [Each pass over one epoch drew the same random masks](trainers/passes-draw-the-same-masks.md) | wrong answer | 0.6.0 |
@@ -897,6 +901,7 @@
 | [A look at EpochTrainer's loader skipped an epoch](trainers/trainer-look-skips-an-epoch.md) | wrong answer | 0.6.0 |
 | [A ramp of the batch size repeated records](trainers/trainer-ramp-repeats-records.md) | wrong answer | 0.6.0 |
 | [Other callbacks saved before EpochTrainer had noted its place](trainers/trainer-saves-before-its-place.md) | wrong answer | 0.6.0 |
+| [The trial of packed rows passed set-ups that mix records](trainers/trial-misses-mixed-records.md) | wrong answer | 0.6.0 |
 | [A trial trained for the last trial's epochs](trainers/trial-trains-for-the-last-ones-epochs.md) | wrong answer | 0.6.0 |
 | [Other loaders' workers could not tell a look from a loop](trainers/workers-cannot-tell-a-look.md) | wrong answer | 0.5.0 |
 | [A loop that read nothing took a turn among the ranks](trainers/a-loop-that-reads-nothing-took-a-turn.md) | failure | 0.6.0 |
@@ -906,17 +911,20 @@
 | [Counting loops refused equal ranks, and missed unequal ones](trainers/counted-loops-refuse-equal-ranks.md) | failure | 0.5.0 |
 | [An example's rank could abort as it exited](trainers/example-aborts-at-exit.md) | failure | 0.4.0 |
 | [`stop_at` failed on a folder](trainers/folder-cannot-say-where-a-run-stopped.md) | failure | 0.6.0 |
+| [`follow` refused sound loops](trainers/follow-refuses-sound-loops.md) | failure | 0.6.0 |
 | [A read through fsspec gave up at one 503](trainers/fsspec-gives-up-at-once.md) | failure | 0.6.0 |
 | [Lightning could not resume beside a stateful loader that had finished](trainers/lightning-finished-stateful-loader.md) | failure | 0.5.0 |
 | [Under Lightning, a run cut short in its last epoch asked for an epoch too many](trainers/lightning-last-epoch-cannot-resume.md) | failure | 0.3.0 |
 | [`Trainer.predict` raised on an `EpochLoader`](trainers/lightning-predict-raises.md) | failure | 0.3.0 |
 | [A loader that was made during `validate` raised in `fit`](trainers/loader-made-in-validation.md) | failure | 0.3.0 |
 | [An old state at an epoch's tail was refused](trainers/old-state-at-a-tail-is-refused.md) | failure | 0.6.0 |
+| [One rank's look gave the ranks different matches](trainers/one-ranks-look-splits-the-matches.md) | failure | open |
 | [Reads in Python had lost their `close()`](trainers/reads-cannot-be-closed.md) | failure | 0.3.0 |
 | [After a second restart, equal ranks were refused](trainers/restart-meets-stale-claims.md) | failure | 0.5.0 |
 | [A second stage after a pattern was refused](trainers/second-stage-after-a-pattern.md) | failure | 0.6.0 |
 | [A signal that the trainer handled killed its Parquet decoder](trainers/signal-kills-parquet-decoder.md) | failure | 0.3.0 |
 | [Sound loops were taken for looks, or for second passes](trainers/sound-loops-taken-for-looks.md) | failure | 0.5.0 |
+| [The trial of packed rows refused sound runs](trainers/trial-refuses-sound-runs.md) | failure | 0.6.0 |
 | [Under Accelerate, persistent loader workers piled up](trainers/accelerate-workers-pile-up.md) | minor | 0.3.0 |
 | [Long packed rows took gigabytes](trainers/packed-rows-take-gigabytes.md) | minor | 0.6.0 |
 | [Persistent workers piled up](trainers/persistent-workers-pile-up.md) | minor | 0.3.0 |
