@@ -83,7 +83,7 @@ int Stat(const char* path, struct stat* status) {
   const int result = kReal(path, status);
   if (result == 0 && std::string_view(path).starts_with(kFilePrefix)) {
     status->st_ctim = {.tv_sec = 1, .tv_nsec = 0};
-    status->st_ino = 0;
+    status->st_ino = std::strtoul(path + kFilePrefix.size(), nullptr, 10);
   }
   return result;
 }
