@@ -276,7 +276,7 @@ def test_workers_outlast_a_metadata_host_that_has_gone_to_another_cluster(start)
     for index in range(2):
         ours.launch(index)
     log = ours.folder / "n0.log"
-    wait_until(lambda: "another cluster" in log.read_text(), "that host refuses the worker")
+    wait_until(lambda: "another --coordinators" in log.read_text(), "that host refuses the worker")
     assert "worker-0 exited" not in log.read_text()
     ours.await_workers(2)
     assert_epoch(ours, job, ours.folder)
