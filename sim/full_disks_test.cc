@@ -34,6 +34,13 @@ Scenario JobsOnDisks(uint64_t seed, int jobs, std::vector<uint64_t> disk_bytes) 
   return scenario;
 }
 
+// The same with all sizes so many times as large, so that documents and indexes weigh less.
+Scenario ScaledUp(Scenario scenario, uint64_t factor) {
+  for (uint64_t& bytes : scenario.cluster.disk_bytes) bytes *= factor;
+  scenario.datasets.front().record_bytes_max *= factor;
+  return scenario;
+}
+
 Fault FaultNamed(std::string_view name, Moment moment, uint64_t aim, Duration lasts = {}) {
   return {.kind = KindNamed(name), .moment = moment, .lasts = lasts, .aim = aim};
 }
@@ -164,8 +171,8 @@ TEST(FullDisks, MostDisksAreTinyAndThreeAreLarge) {
   EXPECT_GT(ExpectAllToCommit(20, "load_retry",
                               [](uint64_t seed) {
                                 std::vector<uint64_t> disks(8, kDataBytes / 5);
-                                std::fill_n(disks.begin(), 3, 8 * kDataBytes);
-                                return JobsOnDisks(seed, 5, disks);
+                                std::fill_n(disks.begin(), 3, 7 * kDataBytes);
+                                return ScaledUp(JobsOnDisks(seed, 5, disks), 4);
                               }),
             0);
 }
@@ -187,7 +194,7 @@ TEST(FullDisks, JobsThatLoseTheirRoomGiveWayAndResume) {
                 20, "path_job_gave_way",
                 [](uint64_t seed) {
                   Scenario scenario =
-                      JobsOnDisks(seed, 8, std::vector<uint64_t>(5, 11 * kDataBytes / 2));
+                      ScaledUp(JobsOnDisks(seed, 8, std::vector<uint64_t>(5, 5 * kDataBytes)), 4);
                   scenario.faults = {FaultNamed("disks_cramped", Moment::kSubmitted, seed, 90s)};
                   return scenario;
                 }),

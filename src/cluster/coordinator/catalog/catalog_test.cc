@@ -206,10 +206,13 @@ TEST_F(CatalogTest, AnUploadInOnePartIsRemovedIfItPassesTheQuota) {
   EXPECT_TRUE(IsFinished(id));
 }
 
-TEST_F(CatalogTest, WithoutAQuotaAPartTakesTwoReadsAndAWrite) {
+// One of the reads is of the record of its load.
+TEST_F(CatalogTest, WithoutAQuotaAPartTakesThreeReadsAndAWrite) {
   const OwnerId id(Run(catalog_.datasets.OpenUpload("team", "a", 2))->id());
-  const std::pair expected(store_.reads() + 2, store_.commits() + 1);
-  Run(catalog_.datasets.RecordPart(id, {}, {}));
+  const Load load{.upload = id};
+  Run(catalog_.loads.Begin(load));
+  const std::pair expected(store_.reads() + 3, store_.commits() + 1);
+  Run(SealPart(catalog_, load, 0));
   EXPECT_EQ(std::pair(store_.reads(), store_.commits()), expected);
 }
 
