@@ -13,9 +13,13 @@ namespace {
 
 using Workers = std::vector<const Member*>;
 
+// A worker that has been silent for longer than a restart takes is as good as drained.
 Workers Staying(const Membership& membership) {
   Workers workers = membership.Counted();
-  std::erase_if(workers, [](const Member* worker) { return worker->drains(); });
+  std::erase_if(workers, [&](const Member* worker) {
+    return worker->drains() || (!worker->live && !membership.IsInMaintenance(worker->id()) &&
+                                membership.Silence(worker->id()) > kRestartMax);
+  });
   return workers;
 }
 
@@ -43,18 +47,24 @@ Survivors RoomOf(const Disks& disks, const Workers& workers, const auto& free_by
   return survivors;
 }
 
+// By how much a rebuild can make a loss's room look too small. Its runs and segments are on the
+// disks while the account still has them as lost, and heartbeats show its last runs a little
+// longer. What has only been charged may never be written.
+uint64_t BytesOfRebuilds(const Disks& disks, const Workers& workers, const Loss& lost_already) {
+  const Survivors heard =
+      RoomOf(disks, workers, [&](WorkerId id) { return disks.Of(id).free_bytes; });
+  uint64_t free_bytes = 0;
+  for (const WorkerRoom& room : heard.rooms) free_bytes += room.free_bytes;
+  const uint64_t charged_bytes = free_bytes - std::min(free_bytes, lost_already.free_bytes);
+  return (2 * lost_already.lost_bytes) + (lost_already.largest_epoch_bytes / 4) + charged_bytes;
+}
+
 }  // namespace
 
 Survivors SurvivorsForNewData(const Membership& membership, const pb::RoomAccount& account,
                               const ExposedData& data, uint32_t count) {
   Workers workers = Staying(membership);
   std::erase_if(workers, [](const Member* worker) { return worker->FailedItsTest(); });
-  Workers present = workers;
-  std::erase_if(present, [&](const Member* worker) {
-    return !worker->live && !membership.IsInMaintenance(worker->id()) &&
-           membership.Silence(worker->id()) > kRestartMax;
-  });
-  if (CountDomains(present, Domain::kRack) > count) workers = present;
 
   Workers heard = workers;
   std::erase_if(heard, [&](const Member* one) { return membership.Find(one->id()) == nullptr; });
@@ -90,6 +100,8 @@ Survivors SurvivorsForCopies(const Membership& membership, const ExposedData& da
   const Disks& disks = membership.disks();
   Survivors survivors = RoomOf(disks, answering, [&](WorkerId id) { return disks.RoomOn(id); });
   survivors.losses = PromisedLosses(survivors.rooms, data, count);
+  if (survivors.losses.empty()) return survivors;
+  passing_bytes += BytesOfRebuilds(disks, answering, survivors.losses.front());
   for (const Domain kind : {Domain::kMachine, Domain::kRack}) {
     const size_t silent = CountDomains(staying, kind) - CountDomains(answering, kind);
     std::erase_if(survivors.losses, [&](const Loss& loss) {
