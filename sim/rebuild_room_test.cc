@@ -1,5 +1,6 @@
 // Clusters are filled until a job waits. Each promised loss must then leave room for every epoch.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -14,6 +15,7 @@
 
 #include "cluster/client/load/upload.h"
 #include "cluster/client/read/job.h"
+#include "runtime/base/task_group.h"
 #include "sim/beds.h"
 #include "sim/departures.h"
 #include "sim/source_files.h"
@@ -190,6 +192,77 @@ TEST(RebuildRoom, OutlastsARestart) {
   EXPECT_EQ(Play(1, EqualDisks(4), RestartAllBesideWaitingJobs).violation, "");
   const ClusterPlan unequal = PlanOf({kDiskBytes, 2 * kDiskBytes, 2 * kDiskBytes});
   EXPECT_EQ(Play(1, unequal, RestartAllBesideWaitingJobs).violation, "");
+}
+
+Task<> RestartAllBesideAWaitingLoad(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", kDataBytes, 40);
+  co_await Fill(cluster, api, "data", 0);
+  TaskGroup load(cluster.client);
+  load.Spawn(AddDataset(api, "other", kDiskBytes / 2, 200));
+  co_await cluster.client.Sleep(5s);
+  for (Server& coordinator : cluster.coordinators) coordinator.Halt(false);
+  for (Server* worker : cluster.Workers()) {
+    worker->Halt(false);
+    worker->Resume(false);
+  }
+  co_await cluster.client.Sleep(5s);
+  for (Server& coordinator : cluster.coordinators) coordinator.Resume(false);
+  co_await cluster.client.Sleep(10s);
+  const std::string problems = co_await Problems(cluster);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(problems, "[]"), kLack);
+}
+
+TEST(OpenBug, ALoadThatWaitsThroughARestartLeavesTheRoomForRebuilds) {
+  EXPECT_EQ(Play(1, EqualDisks(4), RestartAllBesideAWaitingLoad).violation, "");
+}
+
+Task<> FillAfterADeath(std::string racks, Cluster& cluster, ApiClient& api) {
+  co_await NameRacks(cluster, racks);
+  Destroy(cluster, 0);
+  co_await AddDataset(api, "data", kDataBytes, 40);
+  co_await cluster.client.Sleep(kRestartMax + 10s);
+  co_await Fill(cluster, api, "data", 0);
+  for (const Machines& lost : {Machines{0, 1, 2}, {0, 1, 3}, {0, 2, 3}})
+    EXPECT_GT(LeftAfter(cluster, lost), 0);
+}
+
+TEST(RebuildRoom, IsNotOnADeadMachine) {
+  for (const std::string racks : {"", "aaaa", "aabb"}) {
+    SCOPED_TRACE(racks);
+    EXPECT_EQ(Play(1, EqualDisks(4), std::bind_front(FillAfterADeath, racks)).violation, "");
+  }
+}
+
+// The smallest machine sets the limit.
+Task<> LoseAFullMachine(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", kDataBytes, 40);
+  co_await Fill(cluster, api, "data", 0);
+  Destroy(cluster, 0);
+  co_await cluster.client.Sleep(kRestartMax);
+  EXPECT_TRUE(co_await Commits(api, co_await Submit(api, "data", 1000, false)));
+}
+
+TEST(RebuildRoom, IsNotAskedOfADeadMachine) {
+  const ClusterPlan plan = PlanOf({kDiskBytes / 2, kDiskBytes, kDiskBytes});
+  EXPECT_EQ(Play(1, plan, LoseAFullMachine).violation, "");
+}
+
+Task<> AddARackOfOne(Cluster& cluster, ApiClient& api) {
+  co_await NameRacks(cluster, "aabb");
+  co_await AddDataset(api, "data", kDataBytes, 40);
+  for (uint64_t seed = 0; seed < 20; ++seed)
+    EXPECT_TRUE(co_await Commits(api, co_await Submit(api, "data", seed, true)));
+  cluster.machines.back().rack = "c";
+  cluster.machines.back().workers.front().Resume(false);
+  co_await cluster.client.Sleep(20s);
+  const bool commits = co_await Commits(api, co_await Submit(api, "data", 100, true));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(commits), "commits");
+}
+
+TEST(OpenBug, AnEmptyMachineInANewRackStopsNoJob) {
+  ClusterPlan plan = EqualDisks(4);
+  plan.disk_bytes.push_back(kDiskBytes);
+  EXPECT_EQ(Play(1, plan, AddARackOfOne).violation, "");
 }
 
 Task<> FreeRoomForOneOfMany(Cluster& cluster, ApiClient& api) {

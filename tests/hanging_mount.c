@@ -2,6 +2,7 @@
 // as long as the file HANGING_FLAG exists, as a mount does whose server is gone. So does every
 // look-up of the name HANGING_NAME, if that is set. Whatever waits keeps touching the flag.
 // If HANGING_ONLY_WRITES is set, reads go on. If HANGING_READ_ONLY is, writes at an offset fail.
+// If HANGING_SLOWLY is, reads only wait for their turn on a link of 1 MB/s.
 // If HANGING_STATFS is, questions about the folder's file system wait too.
 // If HANGING_LOOKUPS is, so do look-ups in the folder of names that are not there, and so not
 // cached. If HANGING_THREADS is, no thread wakes the event loop, as if all of them waited for a
@@ -15,6 +16,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/eventfd.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/syscall.h>
@@ -51,18 +53,30 @@ int statfs(const char* path, struct statfs* status) {
   return syscall(SYS_statfs, path, status);
 }
 
-static void hang_if_in_folder(int descriptor) {
+static int is_in_folder(int descriptor) {
   char link[32];
   char path[4096] = "";
   snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
   const char* const folder = getenv("HANGING_FOLDER");
-  if (readlink(link, path, sizeof path - 1) > 0 && strncmp(path, folder, strlen(folder)) == 0) {
-    hang();
-  }
+  return readlink(link, path, sizeof path - 1) > 0 && strncmp(path, folder, strlen(folder)) == 0;
+}
+
+static void hang_if_in_folder(int descriptor) {
+  if (is_in_folder(descriptor)) hang();
+}
+
+static void cross_slow_link(size_t bytes) {
+  const int link = open(getenv("HANGING_FLAG"), O_RDONLY);
+  if (flock(link, LOCK_EX) == 0 && is_on("HANGING_SLOWLY")) usleep(bytes);
+  close(link);
 }
 
 ssize_t pread(int descriptor, void* into, size_t size, off_t offset) {
-  if (getenv("HANGING_ONLY_WRITES") == NULL) hang_if_in_folder(descriptor);
+  if (getenv("HANGING_SLOWLY") != NULL) {
+    if (is_in_folder(descriptor)) cross_slow_link(size);
+  } else if (getenv("HANGING_ONLY_WRITES") == NULL) {
+    hang_if_in_folder(descriptor);
+  }
   struct stat status;
   const mode_t mode = fstat(descriptor, &status) == 0 ? status.st_mode : 0;
   const int direct = fcntl(descriptor, F_GETFL) & O_DIRECT;

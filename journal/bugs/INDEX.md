@@ -95,6 +95,7 @@
 | [A new worker did not rescue a cluster that caches had filled](healing/caches-never-even-out.md) | failure | 0.5.0 |
 | [Copies after one loss, or for a drain, took the room for rebuilds](healing/copies-take-the-room-for-the-second-loss.md) | failure | 0.6.0 |
 | [A damaged disk that turned read-only stopped reads and jobs](healing/damaged-read-only-disk.md) | failure | 0.3.0 |
+| [The last free space of a dead machine counted for ever](healing/dead-machines-count-as-room.md) | failure | 0.6.0 |
 | [An epoch without spares is admitted without the room for its own rebuild](healing/epoch-admitted-without-its-own-room.md) | failure | 0.6.0 |
 | [A worker that was heard once in 10 s was never healed or drained](healing/flapping-worker-never-healed.md) | failure | 0.5.0 |
 | [A full cluster cannot rebuild the segments that lose their spares too](healing/full-cluster-loses-both-copies.md) | failure | 0.6.0 |
@@ -113,10 +114,12 @@
 | [One read-only disk of three stopped all documents](healing/read-only-disk-stops-documents.md) | failure | 0.3.0 |
 | [A failed rebuild was never tried again](healing/rebuild-never-tried-again.md) | failure | 0.5.0 |
 | [A rebuild on very slow links never ended](healing/rebuild-on-slow-links-never-ends.md) | failure | 0.3.0 |
+| [Copies took the room for the next loss while a rebuild ran](healing/rebuilds-hide-the-room-for-the-next-loss.md) | failure | 0.6.0 |
 | [Machines with new names counted twice](healing/regrouped-machines-unheard.md) | failure | 0.3.0 |
 | [A removed cache's epoch was lost if its file was written again with the same bytes](healing/removed-cache-with-a-rewritten-file.md) | failure | 0.5.0 |
 | [Reading a source again needed one roomy disk, and took the reserve](healing/rereading-and-full-disks.md) | failure | 0.5.0 |
 | [A restart forgot the room for rebuilds](healing/restart-forgets-the-room-for-rebuilds.md) | failure | 0.6.0 |
+| [A restart let a waiting load take the room for rebuilds](healing/restart-lets-a-load-take-the-room.md) | failure | open |
 | [Room was kept for the average loss of equal disks and racks](healing/room-was-kept-for-the-average-loss.md) | failure | 0.6.0 |
 | [After two losses, healing took the room for rebuilds](healing/second-copies-take-the-room-for-rebuilds.md) | failure | 0.5.0 |
 | [One small disk stopped jobs and loads](healing/small-disk-stops-jobs-and-loads.md) | failure | 0.3.0 |
