@@ -98,11 +98,15 @@ def test_loads_at_once_leave_room_for_a_segment_on_small_disks(cluster, tmp_path
         for number in range(8):
             add = cluster.start("dataset", "add", f"more-{number}", path, "--format=fixed:1000")
             stack.callback(stack.enter_context(add).kill)
+
         # They stop within a block of 1.3 MB of the room that is kept, which is up to 4.2 MB.
-        wait_until(
-            lambda: max(map(cluster.free_bytes, cluster.workers)) < 6e6, "the disks are full"
-        )
-        time.sleep(1)  # The loads go on trying.
+        # Each block needs all three disks, so the fullest may stop them early for the others.
+        def have_stopped():
+            before = list(map(cluster.free_bytes, cluster.workers))
+            time.sleep(1)  # The loads go on trying.
+            return min(before) < 6e6 and before == list(map(cluster.free_bytes, cluster.workers))
+
+        wait_until(have_stopped, "the disks are full")
         for worker in cluster.workers:
             sizes = cluster.shell(f"find {worker.dir}/blobs -name 's-*' -printf '%s '").split()
             assert cluster.free_bytes(worker) > 0.9 * max(map(int, sizes)) > (20 << 20) / 20
