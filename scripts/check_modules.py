@@ -1,4 +1,5 @@
-"""Fails if a file in src/ includes or imports one that src/modules.txt does not allow it."""
+"""Fails if a file in src/ includes or imports one that src/modules.txt does not allow it, or if two
+types have one name."""
 
 import re
 import sys
@@ -49,5 +50,17 @@ def violations() -> Iterator[str]:
                 yield f"src/{name}: {owner} may not include {included}"
 
 
+def namesakes() -> Iterator[str]:
+    """The linker would give one of them the other's destructor, without a word."""
+    places: dict[str, Path] = {}
+    for path in sorted(p for p in SOURCES.rglob("*") if p.suffix in (".h", ".cc")):
+        text = re.sub(r"(?ms)^namespace \{.*?^\}  // namespace$", "", path.read_text())
+        for name in re.findall(
+            r"(?m)^(?:class|struct|enum class) (\w+)(?: final)?(?: : .*)? \{", text
+        ):
+            if places.setdefault(name, path) != path:
+                yield f"{path}: {places[name]} also defines {name}"
+
+
 if __name__ == "__main__":
-    sys.exit("\n".join(violations()) or None)
+    sys.exit("\n".join([*violations(), *namesakes()]) or None)

@@ -398,6 +398,7 @@
 | [`shuffle` passed `--memory` with many files, shards or row groups, and with large Parquet rows](memory/shuffle-passes-its-memory.md) | failure | 0.3.0 |
 | [The healer named every block that a large load had sent](memory/strays-of-a-large-load.md) | failure | 0.4.0 |
 | [Stalled TLS downloads took a worker past its memory](memory/tls-downloads-pass-memory.md) | failure | 0.3.0 |
+| [Two types of one name shared a destructor](memory/two-types-of-one-name.md) | failure | 0.6.0 |
 | [`verify` started a thread for each core of the machine](memory/verify-ignores-cpu-limits.md) | failure | 0.3.0 |
 
 ## metadata

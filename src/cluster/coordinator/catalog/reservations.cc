@@ -14,7 +14,7 @@
 
 namespace eshuf {
 
-struct Claim {
+struct QuotaClaim {
   pb::TeamRecord team;
   Load load;
   uint64_t bytes = 0;
@@ -26,7 +26,7 @@ struct Claim {
 
 namespace {
 
-using Batch = std::vector<std::shared_ptr<Claim>>;  // Of one quota, and of different parts.
+using Batch = std::vector<std::shared_ptr<QuotaClaim>>;  // Of one quota, and of different parts.
 using Upload = Stored<pb::DatasetRecord>;
 
 constexpr size_t kEntriesReadAtOnce = 8;
@@ -35,12 +35,12 @@ constexpr size_t kBatchBytesMax = 256 * kKiB;  // A part's record holds its CSV 
 constexpr size_t kLoadsEndedMax = MetaTransaction::kOperationsMax / 2;  // By one write.
 
 // Leaves the others in their order, and drops those whose callers have given up.
-Batch TakeBatch(std::deque<std::weak_ptr<Claim>>& line) {
+Batch TakeBatch(std::deque<std::weak_ptr<QuotaClaim>>& line) {
   Batch batch;
   std::set<std::pair<OwnerId, uint32_t>> parts;
   size_t bytes = 0;
-  for (const std::weak_ptr<Claim>& waiting : std::exchange(line, {})) {
-    const std::shared_ptr<Claim> claim = waiting.lock();
+  for (const std::weak_ptr<QuotaClaim>& waiting : std::exchange(line, {})) {
+    const std::shared_ptr<QuotaClaim> claim = waiting.lock();
     if (!claim) continue;
     const size_t more = claim->part ? claim->part->ByteSizeLong() : 0;
     const bool has_place =
@@ -57,14 +57,14 @@ Batch TakeBatch(std::deque<std::weak_ptr<Claim>>& line) {
 }
 
 // Requests may overtake each other, so only a seal lowers a reservation.
-uint64_t BytesWanted(const Claim& claim, const ListedLoad& entry) {
+uint64_t BytesWanted(const QuotaClaim& claim, const ListedLoad& entry) {
   return claim.part ? claim.bytes : std::max(claim.bytes, entry.bytes_sent);
 }
 
 // One write for a batch, and the answers that hold once it is applied.
 struct Settlement {
   // A part's upload must be in `uploads`.
-  void Grant(const Claim& claim, const ListedLoad& entry) {
+  void Grant(const QuotaClaim& claim, const ListedLoad& entry) {
     const uint64_t bytes = BytesWanted(claim, entry);
     if (claim.part) {
       AddToTally(*claim.part, *uploads.at(claim.load.upload).record.mutable_tally());
@@ -94,7 +94,7 @@ struct Settlement {
   bool is_whole = true;  // False if it has too many loads to end, and so leaves some.
   MetaTransaction changes;
   std::map<OwnerId, Upload> uploads;  // Those that gain parts.
-  std::map<const Claim*, Error> refusals;
+  std::map<const QuotaClaim*, Error> refusals;
 };
 
 bool TakesParts(const Upload& upload) {
@@ -103,7 +103,7 @@ bool TakesParts(const Upload& upload) {
 
 // The records that the claims of one upload would change.
 struct ClaimedUpload {
-  std::vector<const Claim*> claims;
+  std::vector<const QuotaClaim*> claims;
   std::optional<Upload> upload;
   std::map<Load, ListedLoad> entries;
 };
@@ -115,7 +115,7 @@ Task<> AddEntry(Loads& loads, Load load, ClaimedUpload& claimed) {
 
 // It reads a bounded number of entries for each claim.
 Task<> ReadClaimed(Host& host, MetaStore& meta, Loads& loads, ClaimedUpload& claimed) {
-  const std::vector<const Claim*>& claims = claimed.claims;
+  const std::vector<const QuotaClaim*>& claims = claimed.claims;
   const OwnerId id = claims.front()->load.upload;
   claimed.upload = co_await ReadRecord<pb::DatasetRecord>(meta, keys::Of(keys::kDatasets, id));
   if (!claimed.upload) co_return;
@@ -132,7 +132,7 @@ Task<> ReadClaimed(Host& host, MetaStore& meta, Loads& loads, ClaimedUpload& cla
 std::optional<Settlement> SettleByCount(const std::vector<ClaimedUpload>& uploads, Usage count) {
   Settlement settlement{.usage = count};
   for (const auto& [claims, upload, entries] : uploads) {
-    for (const Claim* claim : claims) {
+    for (const QuotaClaim* claim : claims) {
       const auto found = entries.find(claim->load);
       if (found == entries.end() || !upload || !TakesParts(*upload)) return std::nullopt;
       const ListedLoad& entry = found->second;
@@ -148,7 +148,7 @@ std::optional<Settlement> SettleByCount(const std::vector<ClaimedUpload>& upload
 std::vector<ClaimedUpload> GroupByUpload(const Batch& batch) {
   std::map<OwnerId, size_t> indexes;
   std::vector<ClaimedUpload> uploads;
-  for (const std::shared_ptr<Claim>& claim : batch) {
+  for (const std::shared_ptr<QuotaClaim>& claim : batch) {
     const auto [index, is_new] = indexes.try_emplace(claim->load.upload, uploads.size());
     if (is_new) uploads.emplace_back();
     uploads[index->second].claims.push_back(claim.get());
@@ -157,7 +157,8 @@ std::vector<ClaimedUpload> GroupByUpload(const Batch& batch) {
 }
 
 // Takes the claim of a listed load, unless that is for a part which cannot be recorded.
-const Claim* TakeClaim(std::map<Load, const Claim*>& claims, Load load, const Account& account) {
+const QuotaClaim* TakeClaim(std::map<Load, const QuotaClaim*>& claims, Load load,
+                            const Account& account) {
   const auto found = claims.find(load);
   if (found == claims.end()) return nullptr;
   if (found->second->part && !(account.Counts(load) && TakesParts(account.uploads.at(load.upload))))
@@ -165,7 +166,7 @@ const Claim* TakeClaim(std::map<Load, const Claim*>& claims, Load load, const Ac
   return claims.extract(found).mapped();
 }
 
-Demand DemandOf(const ListedLoad& entry, const Claim* claim, const Account& account) {
+Demand DemandOf(const ListedLoad& entry, const QuotaClaim* claim, const Account& account) {
   const uint64_t bytes = claim == nullptr ? entry.bytes_sent : BytesWanted(*claim, entry);
   return {.load = entry.load,
           .upload_created = account.uploads.at(entry.load.upload)->created(),
@@ -175,10 +176,10 @@ Demand DemandOf(const ListedLoad& entry, const Claim* claim, const Account& acco
 
 Settlement SettleByAccount(const Batch& batch, const Account& account) {
   const pb::TeamRecord& team = batch.front()->team;
-  std::map<Load, const Claim*> unmatched;
-  for (const std::shared_ptr<Claim>& claim : batch) unmatched[claim->load] = claim.get();
+  std::map<Load, const QuotaClaim*> unmatched;
+  for (const std::shared_ptr<QuotaClaim>& claim : batch) unmatched[claim->load] = claim.get();
 
-  std::vector<const Claim*> claims;  // These two are in the order of the account's loads.
+  std::vector<const QuotaClaim*> claims;  // These two are in the order of the account's loads.
   std::vector<Demand> demands;
   for (const ListedLoad& entry : account.loads) {
     claims.push_back(TakeClaim(unmatched, entry.load, account));
@@ -193,7 +194,7 @@ Settlement SettleByAccount(const Batch& batch, const Account& account) {
   settlement.usage.stored_bytes += division.sealed_bytes + division.loading_bytes;
   size_t ended = 0;
   for (size_t index = 0; index < demands.size(); ++index) {
-    const Claim* const claim = claims[index];
+    const QuotaClaim* const claim = claims[index];
     const ListedLoad& entry = account.loads[index];
     if (division.fits[index]) {
       if (claim == nullptr) continue;
@@ -244,7 +245,7 @@ Task<std::optional<Settlement>> TryToSettle(Host& host, MetaStore& meta, Account
   co_return std::nullopt;
 }
 
-Result<uint64_t> AnswerTo(const Claim& claim, const Settlement& settlement) {
+Result<uint64_t> AnswerTo(const QuotaClaim& claim, const Settlement& settlement) {
   const auto refusal = settlement.refusals.find(&claim);
   if (refusal != settlement.refusals.end()) return Result<uint64_t>(refusal->second);
   const uint64_t quota_bytes = claim.team.stored_bytes_max();
@@ -254,7 +255,7 @@ Result<uint64_t> AnswerTo(const Claim& claim, const Settlement& settlement) {
 }  // namespace
 
 Task<uint64_t> Reservations::Reserve(pb::TeamRecord team, Load load, uint64_t bytes) {
-  const auto claim = std::make_shared<Claim>(std::move(team), load, bytes);
+  const auto claim = std::make_shared<QuotaClaim>(std::move(team), load, bytes);
   claim->bytes = std::min(bytes, kLoadedBytesMax);
   claim->must_write = loads_->IsRenewalDue(load);
   const uint64_t spare_bytes = co_await Await(claim);
@@ -263,12 +264,13 @@ Task<uint64_t> Reservations::Reserve(pb::TeamRecord team, Load load, uint64_t by
 }
 
 Task<> Reservations::Convert(pb::TeamRecord team, Load load, pb::PartRecord part) {
-  const auto claim = std::make_shared<Claim>(std::move(team), load, StoredBytes(part.contents()));
+  const auto claim =
+      std::make_shared<QuotaClaim>(std::move(team), load, StoredBytes(part.contents()));
   claim->part = std::move(part);
   co_await Await(claim);
 }
 
-Task<uint64_t> Reservations::Await(std::shared_ptr<Claim> claim) {
+Task<uint64_t> Reservations::Await(std::shared_ptr<QuotaClaim> claim) {
   const auto [line, is_new] = lines_.try_emplace(claim->team.name());
   line->second.push_back(claim);
   if (is_new) servers_.Spawn(Serve(line->first));
@@ -278,7 +280,7 @@ Task<uint64_t> Reservations::Await(std::shared_ptr<Claim> claim) {
 
 // This is a task of its own, so that a caller that gives up wastes no work for the others.
 Task<> Reservations::Serve(std::string team) {
-  std::deque<std::weak_ptr<Claim>>& line = lines_.at(team);
+  std::deque<std::weak_ptr<QuotaClaim>>& line = lines_.at(team);
   for (std::optional<int64_t> failed_at;;) {
     const Batch batch = TakeBatch(line);
     if (batch.empty()) break;
@@ -287,7 +289,7 @@ Task<> Reservations::Serve(std::string team) {
       line.insert(line.begin(), batch.begin(), batch.end());
       continue;
     }
-    for (const std::shared_ptr<Claim>& claim : batch) {
+    for (const std::shared_ptr<QuotaClaim>& claim : batch) {
       claim->answer.emplace(tried.ok() ? AnswerTo(*claim, *tried.value())
                                        : Result<uint64_t>(tried.error()));
       claim->answered.NotifyAll();

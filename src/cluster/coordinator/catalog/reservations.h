@@ -23,7 +23,7 @@
 
 namespace eshuf {
 
-struct Claim;
+struct QuotaClaim;
 
 // Both calls throw kExhausted if the load has no room, and kNotFound if it has otherwise ended, as
 // it has once its part is recorded. They end the later loads whose room it takes.
@@ -40,14 +40,15 @@ class Reservations {
   Task<> Convert(pb::TeamRecord team, Load load, pb::PartRecord part);
 
  private:
-  Task<uint64_t> Await(std::shared_ptr<Claim> claim);
+  Task<uint64_t> Await(std::shared_ptr<QuotaClaim> claim);
   Task<> Serve(std::string team);
 
   Host* host_;
   MetaStore* meta_;
   Accounts* accounts_;
   Loads* loads_;
-  std::map<std::string, std::deque<std::weak_ptr<Claim>>> lines_;  // Of the teams being served.
+  std::map<std::string, std::deque<std::weak_ptr<QuotaClaim>>>
+      lines_;  // Of the teams being served.
   TaskGroup servers_;
 };
 

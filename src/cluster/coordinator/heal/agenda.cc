@@ -58,7 +58,7 @@ Urgency Agenda::UrgencyOf(Holding holding) const {
   return std::min(urgency, worst);
 }
 
-void Agenda::Enqueue(Holding holding, Lane lane) {
+void Agenda::Enqueue(Holding holding, HealingLane lane) {
   const std::pair turn(UrgencyOf(holding), findings_.at(holding).due_.value_or(0));
   lines_[static_cast<size_t>(lane)].emplace(turn, holding);
   enqueued_[static_cast<size_t>(lane)].NotifyAll();
@@ -78,7 +78,7 @@ void Agenda::AskForTidying(Holding holding) {
   finding.tidy.at.reset();
   if (std::exchange(finding.tidying_due_, true)) return;
   ++tidyings_due_;
-  if (!finding.busy_) Enqueue(holding, Lane::kTidying);
+  if (!finding.busy_) Enqueue(holding, HealingLane::kTidying);
 }
 
 void Agenda::Compare(const BlobSummary& blob_summary) {
@@ -89,7 +89,8 @@ void Agenda::Compare(const BlobSummary& blob_summary) {
 }
 
 void Agenda::Reconsider(const std::function<HolderNews(Holding, const Finding&)>& news_of) {
-  for (const Lane lane : {Lane::kSmall, Lane::kLargeDataset, Lane::kLargeEpoch}) {
+  for (const HealingLane lane :
+       {HealingLane::kSmall, HealingLane::kLargeDataset, HealingLane::kLargeEpoch}) {
     lines_[static_cast<size_t>(lane)].clear();
   }
   for (auto& [holding, finding] : findings_) {
@@ -101,7 +102,7 @@ void Agenda::Reconsider(const std::function<HolderNews(Holding, const Finding&)>
   }
 }
 
-bool Agenda::WaitsBefore(Lane lane, Urgency urgency) const {
+bool Agenda::WaitsBefore(HealingLane lane, Urgency urgency) const {
   const auto& line = lines_[static_cast<size_t>(lane)];
   return !line.empty() && line.begin()->first.first < urgency;
 }
@@ -113,9 +114,9 @@ bool Agenda::MustMakeWay(Holding holding, Urgency urgency) const {
 }
 
 // A line may still name a holding that has been served meanwhile.
-bool Agenda::TryToBegin(Finding& finding, Lane lane) {
+bool Agenda::TryToBegin(Finding& finding, HealingLane lane) {
   if (finding.busy_) return false;
-  if (lane == Lane::kTidying) {
+  if (lane == HealingLane::kTidying) {
     finding.busy_ = !finding.due_ && std::exchange(finding.tidying_due_, false);
   } else {
     finding.answering_ = std::exchange(finding.due_, std::nullopt);
@@ -125,7 +126,7 @@ bool Agenda::TryToBegin(Finding& finding, Lane lane) {
   return finding.busy_;
 }
 
-Task<Holding> Agenda::Begin(Lane lane) {
+Task<Holding> Agenda::Begin(HealingLane lane) {
   auto& line = lines_[static_cast<size_t>(lane)];
   while (true) {
     while (line.empty()) co_await enqueued_[static_cast<size_t>(lane)].Wait();
@@ -147,7 +148,7 @@ void Agenda::End(Holding holding) {
   if (finding.dropped_) {
     Drop(holding);
   } else if (finding.due_ || finding.tidying_due_) {
-    Enqueue(holding, finding.due_ ? finding.listed.lane : Lane::kTidying);
+    Enqueue(holding, finding.due_ ? finding.listed.lane : HealingLane::kTidying);
   }
 }
 

@@ -25,13 +25,13 @@
 namespace eshuf {
 
 // Each has looks of its own under way, so that a long repair holds up only its like.
-enum class Lane : uint8_t { kSmall, kLargeDataset, kLargeEpoch, kTidying };
+enum class HealingLane : uint8_t { kSmall, kLargeDataset, kLargeEpoch, kTidying };
 inline constexpr size_t kLanes = 4;
 
 // A holding as the metadata store lists it.
 struct Listed {
   int64_t version = 0;  // Changes whenever its record or its parts do.
-  Lane lane = Lane::kSmall;
+  HealingLane lane = HealingLane::kSmall;
   uint32_t gave_way = 0;  // Each time, the segments that a job has made become leftovers.
   bool is_in_place = false;
 };
@@ -160,19 +160,19 @@ class Agenda {
   [[nodiscard]] Urgency UrgencyOf(Holding holding) const;
 
   // Whether a holding that may need a more urgent copy waits in the lane.
-  [[nodiscard]] bool WaitsBefore(Lane lane, Urgency urgency) const;
+  [[nodiscard]] bool WaitsBefore(HealingLane lane, Urgency urgency) const;
 
   // Whether the holding is gone, or one that WaitsBefore such a copy is in its lane.
   [[nodiscard]] bool MustMakeWay(Holding holding, Urgency urgency) const;
 
   // Whether a look that only rests in the lane would hold up a report, or an urgent copy.
-  [[nodiscard]] bool IsPressed(Lane lane) const {
+  [[nodiscard]] bool IsPressed(HealingLane lane) const {
     return (!unanswered_.empty() && *unanswered_.begin() <= awaited_) ||
            WaitsBefore(lane, Urgency::kDataset);
   }
 
   // The lane's most urgent holding. No other look at it begins before End.
-  Task<Holding> Begin(Lane lane);
+  Task<Holding> Begin(HealingLane lane);
   void End(Holding holding);
 
   // Returns once the looks that have been asked for so far have ended.
@@ -182,8 +182,8 @@ class Agenda {
   [[nodiscard]] size_t tidyings_due() const { return tidyings_due_; }
 
  private:
-  void Enqueue(Holding holding, Lane lane);
-  bool TryToBegin(Finding& finding, Lane lane);
+  void Enqueue(Holding holding, HealingLane lane);
+  bool TryToBegin(Finding& finding, HealingLane lane);
 
   Map findings_;
   // By urgency and then by the number of the request, so that no holding is passed over for good.

@@ -18,7 +18,7 @@ class AgendaTest : public testing::Test {
   AgendaTest() {
     Add(Holding::kEpoch, 1);
     ChangeHolders(1);
-    const Holding epoch = host_->Run(agenda_.Begin(Lane::kSmall));
+    const Holding epoch = host_->Run(agenda_.Begin(HealingLane::kSmall));
     agenda_.Find(epoch)->put_off = Urgency::kSmallEpoch;
     agenda_.AskForLook(epoch);
     agenda_.End(epoch);
@@ -36,7 +36,7 @@ class AgendaTest : public testing::Test {
   std::vector<uint64_t> LookAtAll() {
     std::vector<uint64_t> ids;
     while (agenda_.looks_due() > 0) {
-      const Holding holding = host_->Run(agenda_.Begin(Lane::kSmall));
+      const Holding holding = host_->Run(agenda_.Begin(HealingLane::kSmall));
       agenda_.End(holding);
       ids.push_back(holding.owner);
     }
@@ -50,25 +50,25 @@ class AgendaTest : public testing::Test {
 
 TEST_F(AgendaTest, NewEpochsDoNotPutOffTheCopiesOfOlderOnes) {
   Add(Holding::kEpoch, 2);
-  EXPECT_FALSE(agenda_.WaitsBefore(Lane::kSmall, Urgency::kSmallEpoch));
+  EXPECT_FALSE(agenda_.WaitsBefore(HealingLane::kSmall, Urgency::kSmallEpoch));
   EXPECT_THAT(LookAtAll(), ElementsAre(1, 2));
 }
 
 TEST_F(AgendaTest, NewDatasetsPutOffOnlyTheCopiesOfEpochs) {
   Add(Holding::kDataset, 2);
-  EXPECT_FALSE(agenda_.WaitsBefore(Lane::kSmall, Urgency::kDataset));
+  EXPECT_FALSE(agenda_.WaitsBefore(HealingLane::kSmall, Urgency::kDataset));
   EXPECT_THAT(LookAtAll(), ElementsAre(2, 1));
 }
 
 TEST_F(AgendaTest, AHoldingMayBeUrgentFromAChangeOfTheWorkersUntilItsNextLook) {
   ChangeHolders(1);
-  EXPECT_TRUE(agenda_.WaitsBefore(Lane::kSmall, Urgency::kDataset));
+  EXPECT_TRUE(agenda_.WaitsBefore(HealingLane::kSmall, Urgency::kDataset));
   Add(Holding::kDataset, 2);
   ChangeHolders(1);
-  EXPECT_TRUE(agenda_.WaitsBefore(Lane::kSmall, Urgency::kLastCopy));
+  EXPECT_TRUE(agenda_.WaitsBefore(HealingLane::kSmall, Urgency::kLastCopy));
   EXPECT_THAT(LookAtAll(), ElementsAre(2, 1));
   for (const auto& [holding, finding] : agenda_.all()) agenda_.AskForLook(holding);
-  EXPECT_FALSE(agenda_.WaitsBefore(Lane::kSmall, Urgency::kDataset));
+  EXPECT_FALSE(agenda_.WaitsBefore(HealingLane::kSmall, Urgency::kDataset));
 }
 
 TEST_F(AgendaTest, AHoldingIsAsUrgentAsTheCopiesThatItMayHaveLost) {
@@ -88,8 +88,8 @@ TEST_F(AgendaTest, EpochsThatMayHaveLostASpareDoNotPutOffEachOthersRepairs) {
   const auto same_worker = [](Holding, const Finding&) { return HolderNews{{WorkerId(9)}}; };
   agenda_.Reconsider(same_worker);  // It falls silent, and then its grace ends.
   agenda_.Reconsider(same_worker);
-  EXPECT_FALSE(agenda_.WaitsBefore(Lane::kSmall, Urgency::kSegment));
-  EXPECT_TRUE(agenda_.WaitsBefore(Lane::kSmall, Urgency::kSmallEpoch));
+  EXPECT_FALSE(agenda_.WaitsBefore(HealingLane::kSmall, Urgency::kSegment));
+  EXPECT_TRUE(agenda_.WaitsBefore(HealingLane::kSmall, Urgency::kSmallEpoch));
 }
 
 TEST_F(AgendaTest, AnEpochThatCannotBeRebuiltMayBeDownToItsLastCopy) {
@@ -105,7 +105,7 @@ TEST_F(AgendaTest, ChangesThatKeepComingPassOverNoHolding) {
   std::vector<uint64_t> ids;
   while (ids.size() < 4) {
     ChangeHolders(1);
-    const Holding holding = host_->Run(agenda_.Begin(Lane::kSmall));
+    const Holding holding = host_->Run(agenda_.Begin(HealingLane::kSmall));
     agenda_.End(holding);
     ids.push_back(holding.owner);
   }

@@ -37,7 +37,7 @@ Task<Dependence> DependenceOn(Healer& healer, std::set<WorkerId> draining) {
     // The last look still holds during a tidying, whose permits to delete a survey would revoke.
     if (finding.awaits_a_look() &&
         (std::ranges::any_of(holders, is_open) || std::ranges::any_of(unheard, is_open))) {
-      (finding.listed.lane == Lane::kSmall ? small : large).push_back(holding);
+      (finding.listed.lane == HealingLane::kSmall ? small : large).push_back(holding);
       continue;
     }
     dependence.Add(known);

@@ -181,10 +181,10 @@ void BeginReread(Healer& healer, Finding& finding, std::shared_ptr<const Sight> 
       AtPriority(healer.coordinator.host, Priority::kBackground, Reread(healer, std::move(sight))));
 }
 
-Urgency UsualUrgency(const Sight& sight, const HealingPlan& plan, Lane lane) {
+Urgency UsualUrgency(const Sight& sight, const HealingPlan& plan, HealingLane lane) {
   if (sight.holding.kind == Holding::kEpoch) {
     if (plan.has_lost_copies) return Urgency::kSegment;
-    return lane == Lane::kSmall ? Urgency::kSmallEpoch : Urgency::kLargeEpoch;
+    return lane == HealingLane::kSmall ? Urgency::kSmallEpoch : Urgency::kLargeEpoch;
   }
   return sight.inventory.cached ? Urgency::kLeavingCache : Urgency::kDataset;
 }

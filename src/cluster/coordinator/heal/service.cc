@@ -111,7 +111,8 @@ class Rounds {
     tasks.Spawn(healer_.ledger.Run());
     for (size_t lane = 0; lane < kLanes; ++lane) {
       for (size_t looks = 0; looks < kLooksAtOnce[lane]; ++looks) {
-        tasks.Spawn(AtPriority(*host_, Priority::kBackground, Serve(static_cast<Lane>(lane))));
+        tasks.Spawn(
+            AtPriority(*host_, Priority::kBackground, Serve(static_cast<HealingLane>(lane))));
       }
     }
     co_await UntilRelieved(*host_, *meta_, *membership_);
@@ -122,12 +123,12 @@ class Rounds {
     for (;; co_await host_->Sleep(pause)) (void)co_await Try(step());
   }
 
-  Task<> Serve(Lane lane) {
+  Task<> Serve(HealingLane lane) {
     while (true) {
       const Holding holding = co_await agenda_->Begin(lane);
       Finding& finding = *agenda_->Find(holding);
-      co_await (lane == Lane::kTidying ? healer_.Tidy(holding, finding)
-                                       : healer_.Look(holding, finding));
+      co_await (lane == HealingLane::kTidying ? healer_.Tidy(holding, finding)
+                                              : healer_.Look(holding, finding));
       agenda_->End(holding);
     }
   }
@@ -186,7 +187,8 @@ class Rounds {
   // False if it keeps nothing that the healer has to see to.
   bool NoteJob(const StoredJob& job) {
     if (!job->has_document() && (job->gave_way() == 0 || !IsActive(job.record))) return false;
-    const Lane lane = job->bytes() < kLargeBytes ? Lane::kSmall : Lane::kLargeEpoch;
+    const HealingLane lane =
+        job->bytes() < kLargeBytes ? HealingLane::kSmall : HealingLane::kLargeEpoch;
     agenda_->Note({Holding::kEpoch, OwnerId(job->id())}, {job.revision, lane, job->gave_way()});
     return true;
   }
@@ -225,14 +227,14 @@ class Rounds {
         const bool small = set->contents().bytes() < kLargeBytes;
         note({Holding::kDataset, OwnerId(set->id())},
              {.version = set.revision,
-              .lane = small ? Lane::kSmall : Lane::kLargeDataset,
+              .lane = small ? HealingLane::kSmall : HealingLane::kLargeDataset,
               .is_in_place = set->contents().in_place()});
       } else if (set->state() == pb::DatasetRecord::UPLOADING) {
         const int64_t last_part = co_await LastPart(OwnerId(set->id()));
         const bool is_loading = loading.contains(OwnerId(set->id()));
         if (last_part == 0 && is_loading) continue;
         note({Holding::kUpload, OwnerId(set->id())},
-             {is_loading ? -last_part : last_part, Lane::kLargeDataset});
+             {is_loading ? -last_part : last_part, HealingLane::kLargeDataset});
       }
     }
     for (const auto& [key, job] : *co_await coordinator_->catalog.all_jobs.Read()) {
