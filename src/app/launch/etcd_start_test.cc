@@ -75,8 +75,8 @@ TEST(EtcdStart, FourOfFiveWaitForTheFifthAndThenStartWithTheLongestLogAmongThree
     EXPECT_EQ(Choose(members, 1h), kWait);
   }
   members[4] = WithLog(9);
-  std::vector<EtcdStart> choices;
-  for (size_t self = 0; self < 5; ++self) choices.push_back(ChooseEtcdStart(members, self, {}));
+  std::vector<EtcdStart> choices(5);
+  for (size_t self = 0; self < 5; ++self) choices[self] = ChooseEtcdStart(members, self, {});
   EXPECT_EQ(choices, (std::vector{kResume, kResume, kWait, kWait, kResume}));
 }
 
