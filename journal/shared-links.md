@@ -52,3 +52,8 @@ Giving the class of jobs to a partition task's reads from other holders changed 
 - Loads and readers are not held back. Each of their streams gets as much as a copy.
 - Fresh spares and evening out still pass a gate that counts copies. Spares leave it once three epochs lack them, or one has for two minutes.
 - None of this has run on many real machines.
+
+## Do repairs keep up on 240 machines? The question, before the run
+
+The old gate showed its fault only at width: 45 MB/s of 4,200, beside 30 busy teams. How long after the loss of a rack is every copy of every dataset back, beside that crowd and on the idle cluster?
+What does that cost the jobs, and do workers of 64 MB keep to their memory? One machine has neither 240 links nor the cores for 57,000 flows.
