@@ -51,9 +51,29 @@ Giving the class of jobs to a partition task's reads from other holders changed 
 - Workers that share a machine's link know only of their own copies.
 - Loads and readers are not held back. Each of their streams gets as much as a copy.
 - Fresh spares and evening out still pass a gate that counts copies. Spares leave it once three epochs lack them, or one has for two minutes.
-- None of this has run on many real machines.
 
 ## Do repairs keep up on 240 machines? The question, before the run
 
 The old gate showed its fault only at width: 45 MB/s of 4,200, beside 30 busy teams. How long after the loss of a rack is every copy of every dataset back, beside that crowd and on the idle cluster?
 What does that cost the jobs, and do workers of 64 MB keep to their memory? One machine has neither 240 links nor the cores for 57,000 flows.
+
+## Do repairs keep up on 240 machines? The answer
+
+This is one run of 2a627414: 240 workers of one core and 64 MB in ten racks, with links of 156 Mbit/s, and three metadata hosts. Thirty teams held 128 GB, of which the largest had 72, and submitted, read and removed without a pause.
+The machines' tunnels use their cores, and their hosts took 4 to 14% of their time. Three racks froze for good, one after another. The times count from the freeze, and include the grace of 15 s.
+
+| a rack of 24 freezes | copying of the largest dataset begins | every dataset has its copies | every segment has a copy |
+|---|---|---|---|
+| on the idle cluster, with 39 GB to copy | 18 s | 43 s | |
+| beside the crowd | about 55 s | 76 s | under 60 s |
+| again, just after the largest job's commit | about 60 s | 111 s | 150 s |
+
+**So datasets are whole again within 1.8 and 2.6 times the idle time.** The target is 4. All 639 jobs committed, all 1,046 reads were right, and 201 epochs that were made twice had the same manifests. An epoch of 5.9 GB was read back whole.
+
+The run also showed what is still wrong:
+
+- Datasets waited 40 s beyond the grace, while epochs were repaired and the links were half idle.
+- The spares of the largest epoch trickled at 45 MB/s for two minutes, and then took the links. Meanwhile jobs under 1 GB took 30 to 90 s, and senders sent a quarter more than arrived. **The slowest 1% of those jobs took 88 s beside the faults, against 32 s before this change.**
+- The workers' peaks rose from a median of 57 MB to 61 during the last rebuilds, and the highest was 63.5. That still grows with the rebuild.
+
+[Where the time goes](where-the-time-goes.md#thirty-teams-on-240-small-machines) has the machines' time.

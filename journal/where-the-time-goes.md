@@ -273,3 +273,16 @@ The hosts were unsteady: in a job of 0.6.0 they took a median of 9 to 11 s from 
 The unluckiest machine loses over half of its processor time to its host here, so its work is split, and the heirs' reading raises the bytes read from 1.06 to 1.7.
 
 Smaller pulls cost 6% more CPU in all three pairs, and perhaps 3% of the time. They gain 17% on unequal links, so they stay. On equal links with stalls they mark sources as slow that were only unlucky, I suppose; I did not count that.
+
+## Thirty teams on 240 small machines
+
+These are the kernels' counters from [the run that timed the repairs](shared-links.md#do-repairs-keep-up-on-240-machines-the-answer), as means over the workers. A link carries 19.5 MB/s each way.
+
+| | seconds | sent; received, MB/s | packets sent a second | core busy; of that the worker; taken by the host |
+|---|---|---|---|---|
+| 72 GB alone, without spares, twice; the limit is 16 s | 28.6, 27.8 | 11.3; 11.3 | 2,100 | 57%; 16%; 13% |
+| the crowd on 216 workers, without a fault | | 12.2; 11.7 | 1,800 | 54%; 16%; 10% |
+| the crowd beside overdue spares | | 19.5; 15.4 | 1,200 | 45%; 12%; 6% |
+
+In the crowd without a fault, jobs under 1 GB took a median of 6.5 s, and the slowest 1% took 15 s. Reads took 1.8 s and 5.9 s. Over the whole run, workers spilled 872 GB for the 983 GB that were committed.
+**Neither the links nor the cores are full, so the machines mostly wait.** Over two thirds of the busy time is not the worker's: it is the kernel's and the tunnels', for packets of 5 to 7 kB. What the workers wait for was not sampled.
