@@ -436,6 +436,7 @@
 | [A replaced metadata host kept evicting its replacement](metadata/replaced-host-evicts-replacement.md) | failure | 0.3.0 |
 | [A replaced host with its real address in `/etc/hosts` kept evicting its replacement](metadata/replaced-host-with-own-hosts-line.md) | failure | 0.3.0 |
 | [A replaced metadata host lost its etcd quota](metadata/replacement-loses-etcd-quota.md) | failure | 0.3.0 |
+| [On several hosts, a full etcd refused writes for ever](metadata/space-alarm-stays-on-several-hosts.md) | failure | 0.6.0 |
 | [The recipe `vote-empty` could wait for ever](metadata/vote-empty-never-ends.md) | failure | 0.3.0 |
 | [Hundreds of wide jobs stopped healing and listings](metadata/wide-jobs-stop-listings.md) | failure | 0.5.0 |
 | [With hundreds of wide tables, a metadata host did not rejoin, and `backup` failed](metadata/wide-tables-stop-rejoin-and-backup.md) | failure | 0.3.0 |

@@ -57,11 +57,13 @@ Task<> ClearSpaceAlarm(Host& host, EtcdGateway& etcd) {
     co_await etcd.ConfirmQuorum(member.address, kEtcdCallTimeout);
     co_await etcd.Ask(member.address, "maintenance/defragment", json::object(), kShrinkTimeout);
   }
-  json listed = co_await etcd.Write("maintenance/alarm", {{"action", "GET"}});
+  // etcd's answers about alarms name no cluster, so a member is asked that the survey knew as ours.
+  const json all{{"action", "GET"}};
+  json listed = co_await etcd.Ask(alarmed->address, "maintenance/alarm", all, kEtcdCallTimeout);
   for (json& alarm : listed["alarms"]) {
     if (alarm["alarm"] != "NOSPACE") continue;
     alarm["action"] = "DEACTIVATE";
-    co_await etcd.Write("maintenance/alarm", alarm);
+    co_await etcd.Ask(alarmed->address, "maintenance/alarm", alarm, kEtcdCallTimeout);
   }
   bool has_room = co_await HasRoom(etcd);
   if (has_room) {
