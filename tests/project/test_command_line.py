@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Team
+from harness import Team, add_team
 
 
 @pytest.mark.parametrize(
@@ -21,6 +21,24 @@ def test_a_flag_without_a_value_does_not_take_the_next_word(eshuf, tmp_path, wor
 def test_a_seed_may_look_like_a_flag(eshuf, tmp_path):
     result = eshuf.json("shuffle", "-", "-o", tmp_path / "out", "--seed=--json", input=b"a\n")
     assert result["seed"] == "--json"
+
+
+def test_an_input_in_brackets_is_a_glob_and_no_list(eshuf, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    for each in "1", "2", "12", "[1,2]":
+        Path(each).write_text(f"{each}\n")
+    for given, records in ("[12]", ["1", "2"]), ("[1,2]", ["[1,2]"]):
+        out = tmp_path / f"out-{len(records)}"
+        result = eshuf.json("shuffle", given, "-o", out, "--format=lines", "--seed=[1,2]")
+        assert result["seed"] == "[1,2]"
+        assert sorted(next(out.glob("shard-*")).read_text().split()) == records
+
+
+def test_a_dataset_in_brackets_is_a_pattern_and_no_list(cluster, name):
+    team = add_team(cluster, name)
+    for each in "1", "2", "12":
+        team.run("dataset", "add", each, "-", input=f"{each}\n".encode())
+    assert team.json("submit", "[12]", "--seed=1", "--dry-run")["datasets"] == ["1", "2"]
 
 
 def test_a_result_that_cannot_be_printed_is_a_failure(eshuf, tmp_path):

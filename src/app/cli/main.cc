@@ -6,6 +6,9 @@
 #include <cerrno>
 #include <cstdio>
 #include <exception>
+#include <span>
+#include <string>
+#include <vector>
 
 #include "app/cli/arrow_program.h"
 #include "app/cli/commands.h"
@@ -36,6 +39,29 @@ void IgnoreFailuresOfStandardError() {
   std::setvbuf(stderr, nullptr, _IONBF, 0);
 }
 
+// CLI11 takes a value in brackets for a list, so the pattern `[12]` would name the dataset `12`.
+// Such a word gets a last byte that no argument can have, and each option takes that off again.
+constexpr char kNoList = '\0';
+
+void UnmarkValues(CLI::App& app) {
+  for (CLI::Option* option : app.get_options()) {
+    option->transform([](std::string value) {
+      std::erase(value, kNoList);
+      return value;
+    });
+  }
+  for (CLI::App* command : app.get_subcommands({})) UnmarkValues(*command);
+}
+
+// In CLI11's order, which is from the last.
+std::vector<std::string> MarkedWords(std::span<char* const> arguments) {
+  std::vector<std::string> words(arguments.rbegin(), arguments.rend());
+  for (std::string& word : words) {
+    if (word.ends_with(']')) word += kNoList;
+  }
+  return words;
+}
+
 int Run(int argc, char** argv) {
   FillClosedStreams();
   IgnoreFailuresOfStandardError();
@@ -43,8 +69,11 @@ int Run(int argc, char** argv) {
   eshuf::DefineProgram(app);
   eshuf::RefuseUnknownCommands(app, {argv + 1, argv + argc});
   eshuf::RefuseMissingValues(app, {argv, argv + argc});
+  UnmarkValues(app);
   try {
-    CLI11_PARSE(app, argc, argv);
+    app.parse(MarkedWords({argv + 1, argv + argc}));
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
   } catch (const eshuf::ArrowNeeded&) {
     eshuf::RunAsArrowProgram(argv);
   }
