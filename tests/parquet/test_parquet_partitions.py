@@ -39,7 +39,41 @@ def test_arrows_bare_partitions_are_refused(eshuf, tmp_path, table, given):
     assert (rows.column_names, len(rows)) == (["text"], 12)
 
 
-@pytest.mark.parametrize("paths", [["t/a", "t/b"], ["web/a", "books/a"], ["t/x=1/a", "t/x=2/a"]])
+BY_FILE_NAME = {
+    "partitioning": ds.partitioning(pa.schema({"label": pa.string()}), flavor="filename")
+}
+
+
+@pytest.mark.parametrize(
+    ("labels", "options", "given"),
+    [
+        (["valid", "invalid"], {}, "table"),
+        (["dev", "test"], {}, "table"),
+        (["pos", "neg"], {"partitioning": ["label", "split"]}, "table"),
+        (["pos", "neg"], BY_FILE_NAME, "table"),
+        (["pos", "neg"], BY_FILE_NAME | {"basename_template": "a_{i}.parquet"}, "table/*"),
+        (["pos", "neg"], {"basename_template": "chunk-{i}.parquet"}, "table/*"),
+    ],
+)
+def test_bare_partitions_are_refused_under_any_names(eshuf, tmp_path, labels, options, given):
+    table = pa.Table.from_pandas(pd.DataFrame(COLUMNS | {"label": labels * 6, "split": "train"}))
+    options = {"partitioning": ["label"]} | options
+    ds.write_dataset(table, tmp_path / "table", format="parquet", **options)
+    inputs = sorted(tmp_path.glob(given))
+    assert "the column `label`" in eshuf.fail(*command(tmp_path, *inputs, "--allow=splits"))
+
+
+@pytest.mark.parametrize(
+    "paths",
+    [
+        ["t/a", "t/b"],
+        ["web/a", "books/a"],
+        ["t/x=1/a", "t/x=2/a"],
+        ["t/x=1/part-0", "t/x=2/part-0"],
+        ["t/a_0", "t/a_1"],
+        ["t/a_b", "t/c_b"],
+    ],
+)
 def test_a_column_that_was_dropped_is_no_partition(eshuf, tmp_path, paths):
     for path in paths:
         (tmp_path / path).parent.mkdir(parents=True, exist_ok=True)

@@ -11,7 +11,7 @@ Severity: wrong answer. Fixed in 0.6.0.
 | `label=pos/` over files with the column `Label` gave both columns. | Hive writes keys in lower case, and names were compared exactly. | `doubled-partitions` refuses it. |
 
 The metadata alone proves nothing, since `drop_columns` leaves it as it was. So the first rule also needs two folders whose files lack the same column, and those must lie within one
-input or hold Arrow's `part-N` files. Making `pos/` a column was rejected: with two levels of folders, the metadata does not say which is which.
+input or hold [numbered files](bare-partitions-under-other-names.md). Making `pos/` a column was rejected: with two levels of folders, the metadata does not say which is which.
 
 Dropping the doubled column was rejected too. For Arrow, `X` and `x` are two columns, and the header of a dataset that is loaded again would have changed.
 

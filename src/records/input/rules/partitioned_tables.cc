@@ -173,6 +173,19 @@ void RefuseLostColumns(const Evidence& evidence, size_t values_min) {
   }
 }
 
+bool HasDigit(std::string_view name) {
+  return name.find_first_of("0123456789") != std::string::npos;
+}
+
+// The folder's path, less the parts such as `day=1/`.
+std::string WithoutPartitions(std::string_view folder) {
+  std::string path;
+  for (; !folder.empty(); folder = FolderOf(folder)) {
+    if (!PartitionOf(folder)) path.insert(0, folder.substr(FolderOf(folder).size()));
+  }
+  return path.empty() ? "./" : path;
+}
+
 }  // namespace
 
 // A writer that is told to append leaves the earlier folders where they are.
@@ -254,26 +267,33 @@ void CheckPartitionsAboveParquet(const Evidence& evidence) {
   }
 }
 
-// Arrow's writer of datasets names a folder by the value alone, as `pos/`, and its files `part-N`.
-// The metadata also keeps a column that was simply dropped, so the folders must look like that.
+// Arrow's writer of datasets names a partition by the value alone, as `pos/part-0.parquet` or
+// `pos_part-0.parquet`, and numbers the files of each. The metadata also keeps a column that was
+// simply dropped, so the paths must look like that.
 void CheckBarePartitions(const Evidence& evidence) {
   const Roots roots(evidence.paths);
-  std::map<std::string_view, std::string_view> first_files;  // By the absent column.
+  // By the absent column, and by the end of the name for values that are part of one.
+  std::map<std::pair<std::string_view, std::string_view>, std::string> first_values;
   for (size_t index = 0; const FooterFindings& footer : evidence.footers) {
     const std::string& path = evidence.inputs->files[index++].path();
+    if (footer.absent_column.empty()) continue;
+    const auto require_same = [&](std::string_view ending, const std::string& value) {
+      const std::string& first =
+          first_values.try_emplace({footer.absent_column, ending}, value).first->second;
+      if (first == value) return;
+      throw BrokenRule(
+          "{}: its metadata lists the column `{}`, which seems to be only in the names of "
+          "partitions, such as {} and {}, so the shuffled records would lose it. Write the table "
+          "with partitioning_flavor=\"hive\", or without partitions",
+          path, footer.absent_column, first, value);
+    };
     const std::string_view folder = FolderOf(path);
-    if (footer.absent_column.empty() || PartitionOf(folder) || IsSplitName(FolderName(folder)))
-      continue;
-    if (roots.Of(path) == folder && !LastComponent(path).starts_with("part-")) continue;
-    const std::string_view first =
-        first_files.try_emplace(footer.absent_column, path).first->second;
-    if (FolderOf(first) == folder) continue;
-    throw BrokenRule(
-        "{}: its metadata lists the column `{}`, which seems to be only in the names of "
-        "partitions, "
-        "such as {}/ and {}/, so the shuffled records would lose it. Write the table with "
-        "partitioning_flavor=\"hive\", or without partitions",
-        path, footer.absent_column, FolderName(FolderOf(first)), FolderName(folder));
+    const std::string_view name = LastComponent(path);
+    if (roots.Of(path) != folder || HasDigit(name)) require_same("", WithoutPartitions(folder));
+    const size_t value_bytes = name.rfind('_') + 1;
+    if (value_bytes > 0 && HasDigit(name.substr(value_bytes))) {
+      require_same(name.substr(value_bytes), std::string(name.substr(0, value_bytes)));
+    }
   }
 }
 
