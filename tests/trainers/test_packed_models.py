@@ -1,5 +1,8 @@
 """A model gets packed rows only if it keeps their records apart."""
 
+import random
+
+import numpy as np
 import pytest
 from chats import chats, shuffled_rows
 from noting_trainers import arguments, transformers
@@ -177,6 +180,24 @@ def test_a_sound_trainer_sees_no_step_of_the_trial(epoch, tmp_path):
     trainer.training_step = lambda *given: steps.append(given) or step(*given)
     trainer.train()
     assert len(steps) == 1
+
+
+@pytest.mark.parametrize("draw", [random.random, np.random.random, lambda: float(torch.rand(()))])
+def test_a_resume_draws_the_random_numbers_of_an_unbroken_run(epoch, tmp_path, draw):
+    def collate(batch):
+        return causal_lm_inputs(batch) | {"drawn": torch.tensor(draw())}
+
+    class Noting(EpochTrainer):
+        def training_step(self, model, inputs, *more):
+            drawn.append(float(inputs.pop("drawn")))
+            return super().training_step(model, inputs, *more)
+
+    drawn = []
+    for checkpoint in None, tmp_path / "checkpoint-1":
+        args = arguments(tmp_path, max_steps=3, save_strategy="steps", save_steps=1)
+        given = {"samples": lambda x: x.packed(LENGTH), "collate_fn": collate}
+        Noting(model_of("llama"), args, epochs=[epoch], **given).train(checkpoint)
+    assert drawn[3:] == drawn[1:3]
 
 
 class OnlyLoss(torch.nn.Module):

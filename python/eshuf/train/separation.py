@@ -1,6 +1,7 @@
 """Sees whether a model keeps the records of a packed row apart. See journal/packed-records.md."""
 # ruff: noqa: ANN401
 
+import random
 import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
@@ -43,12 +44,13 @@ def require_records_apart(
     outputs: list[Any] | None = None
     obstacle = "the model was not seen to turn whole rows into logits or a loss"
     backbones = [each for each in model.modules() if getattr(each, "base_model", None) is each]
+    devices = {each.device for each in model.parameters()}
     for watched in model, *backbones[:1]:  # A loss in chunks calls only the backbone.
         for way in ways:
             outputs = fault = None
             try:
                 with _on_trial(model, watched):
-                    outputs = _outputs(way, records, rows, packed.length)
+                    outputs = _outputs(way, records, rows, packed.length, devices)
             except Exception as error:  # If real rows fail too, the first step says so.
                 obstacle = f"rows of made-up records gave {error!r:.200}"
                 continue
@@ -94,7 +96,11 @@ def _three_records(packed: Packed) -> dict[str, Any] | None:
 
 
 def _outputs(
-    way: Callable[[PackedBatch], Any], records: dict[str, Any], rows: int, length: int
+    way: Callable[[PackedBatch], Any],
+    records: dict[str, Any],
+    rows: int,
+    length: int,
+    devices: set[torch.device],
 ) -> list[Any] | None:
     """For the record 1, in rows of the real shape that repeat the three in several orders.
 
@@ -108,7 +114,7 @@ def _outputs(
         columns = {name: each[owners, places] for name, each in records.items()}
         start = order.index(1) * size
         try:
-            with torch.random.fork_rng(devices=[]):
+            with _same_random_numbers(devices):
                 way(PackedBatch(columns, slots + 1, np.arange(rows)))
         except _Called as call:
             output = _observed(call, rows, length, slice(start, start + size - 1))
@@ -132,6 +138,19 @@ def _observed(call: _Called, rows: int, length: int, record: slice) -> Any:
     losses = [each.float().sum() for each in parts if each.dim() < 2 and each.is_floating_point()]
     has_rows = any(torch.is_tensor(each) and each.numel() in sizes for each in call.inputs)
     return losses[0] if losses and has_rows else None
+
+
+@contextmanager
+def _same_random_numbers(devices: set[torch.device]) -> Iterator[None]:
+    """Puts back every generator that a checkpoint holds."""
+    with ExitStack() as undo:
+        undo.callback(random.setstate, random.getstate())
+        undo.callback(np.random.set_state, np.random.get_state(legacy=False))
+        undo.callback(torch.set_rng_state, torch.get_rng_state())
+        for each in devices:
+            if each.type not in ("cpu", "meta"):
+                undo.enter_context(torch.random.fork_rng([each], device_type=each.type))
+        yield
 
 
 @contextmanager
