@@ -82,7 +82,7 @@ int Stat(const char* path, struct stat* status) {
   static const auto kReal = reinterpret_cast<decltype(&Stat)>(dlsym(RTLD_NEXT, "stat"));
   const int result = kReal(path, status);
   if (result == 0 && std::string_view(path).starts_with(kFilePrefix)) {
-    status->st_ctim = {.tv_sec = 1, .tv_nsec = 0};
+    status->st_ctim = {.tv_sec = 1, .tv_nsec = 1};
     status->st_ino = std::strtoul(path + kFilePrefix.size(), nullptr, 10);
   }
   return result;

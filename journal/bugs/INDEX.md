@@ -144,7 +144,9 @@
 
 | bug | severity | fixed in |
 |---|---|---|
+| [An argument in brackets was read as a list](inputs/an-argument-in-brackets-is-a-list.md) | wrong answer | 0.6.0 |
 | [Rows with an escaped line break were cut in two](inputs/backslash-before-line-break.md) | wrong answer | 0.3.0 |
+| [Bare partitions still lost their column under other names](inputs/bare-partitions-under-other-names.md) | wrong answer | 0.6.0 |
 | [Binary data that was named as text was cut at each LF](inputs/binary-named-as-text.md) | wrong answer | 0.4.0 |
 | [Shards that the user had compressed lost their format](inputs/compressed-shards-lose-format.md) | wrong answer | 0.3.0 |
 | [Data beside a README vanished if Parquet lay in a subfolder](inputs/data-at-top-of-repository.md) | wrong answer | 0.3.0 |
@@ -332,6 +334,7 @@
 | [A repeated load said "Already have" of a dataset that had lost records](loads/repeated-load-hides-loss.md) | loss | 0.3.0 |
 | [A repeated load said "Already have" although blocks had no copy](loads/repeated-load-trusts-vanished-files.md) | loss | 0.6.0 |
 | [A load's test of disks passes a holder that has just died](loads/seal-ignores-a-refused-call.md) | loss | 0.5.0 |
+| [Two images with other records were taken for one](loads/images-are-taken-for-one.md) | wrong answer | 0.6.0 |
 | [Records in another order passed for the same](loads/reload-in-other-order.md) | wrong answer | 0.3.0 |
 | [The same files were loaded as two parts](loads/same-files-as-two-parts.md) | wrong answer | 0.3.0 |
 | [A file's size and time stood for its content](loads/size-and-time-stand-for-content.md) | wrong answer | 0.6.0 |
@@ -929,6 +932,7 @@
 | [A second stage after a pattern was refused](trainers/second-stage-after-a-pattern.md) | failure | 0.6.0 |
 | [A signal that the trainer handled killed its Parquet decoder](trainers/signal-kills-parquet-decoder.md) | failure | 0.3.0 |
 | [Sound loops were taken for looks, or for second passes](trainers/sound-loops-taken-for-looks.md) | failure | 0.5.0 |
+| [The trial of packed rows moved the random numbers](trainers/the-packed-trial-moves-random-numbers.md) | failure | 0.6.0 |
 | [The trial of packed rows refused sound runs](trainers/trial-refuses-sound-runs.md) | failure | 0.6.0 |
 | [Under Accelerate, persistent loader workers piled up](trainers/accelerate-workers-pile-up.md) | minor | 0.3.0 |
 | [Long packed rows took gigabytes](trainers/packed-rows-take-gigabytes.md) | minor | 0.6.0 |

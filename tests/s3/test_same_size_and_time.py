@@ -1,11 +1,13 @@
 """Files that have the size and the modification time of others, and not their bytes."""
 
 import os
+import shutil
+import subprocess
 import threading
 
 import pytest
 from last_copies import empty, shuffle_and_check
-from namespaced import namespace
+from namespaced import ClusterInNamespace, namespace
 from s3_server import KEYS, hold
 
 from harness import assert_output, wait_until, write_records
@@ -65,6 +67,35 @@ def test_a_shuffle_takes_no_other_machines_file_for_its_input(cluster, elsewhere
     cluster.run(
         "shuffle", tmp_path / "scratch", "-o", out, "--seed=1", "--cluster", under=elsewhere
     )
+    assert_output(out, RECORDS, 1)
+
+
+def image_of(folder, records):
+    """Like a squashfs, it has the same inode and change time whatever its file holds."""
+    if not shutil.which("debugfs"):
+        pytest.skip("needs e2fsprogs")
+    write_at_time_zero(folder / "data" / "a.txt", records)
+    image, fields = folder.with_suffix(".img"), ("mtime", "ctime", "mtime_extra", "ctime_extra")
+    subprocess.run(["mke2fs", "-q", "-t", "ext4", "-d", folder, image, "8M"], check=True)
+    script = "".join(f"sif /data/a.txt {each} 0\n" for each in fields)
+    subprocess.run(["debugfs", "-w", image], input=script.encode(), check=True)
+    return image
+
+
+def test_images_with_other_records_are_not_taken_for_one(tmp_path):
+    (mounted := tmp_path / "mounted").mkdir()
+    mine, theirs = (
+        f"mount -o loop,ro {image_of(tmp_path / name, records)} {mounted}"
+        for name, records in [("mine", RECORDS), ("theirs", OTHERS)]
+    )
+    with namespace("mount", mine) as here, namespace("mount", theirs) as there:
+        cluster = ClusterInNamespace(tmp_path / "cluster", there, workers=1, coordinators=1)
+        try:
+            cluster.up()
+            cluster.enter, out = here, tmp_path / "out"
+            cluster.run("shuffle", mounted / "data", "-o", out, "--seed=1", "--cluster")
+        finally:
+            cluster.down()
     assert_output(out, RECORDS, 1)
 
 

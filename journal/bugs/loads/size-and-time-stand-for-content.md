@@ -18,12 +18,10 @@ If the client's own stamp differs, the client reads the unit too and compares th
 | A hash of each file's first and last bytes | It misses a change in the middle, and has the client open every file. |
 | The client always reads everything | A load would be as slow as one machine. |
 | Refuse unless the stamps agree | Copies on each machine's own disk have worked so far. |
-| Always count the inode | Mounted buckets number inodes otherwise on each machine, so their clients would read everything. |
 
-Where the change time equals the modification time, the file system may keep none. There the unit's first 4 KiB take the inode's place. On such a file system, two files
-with the same size, time and first bytes are still taken for one.
+A file system without change times of its own gives [no stamp that proves anything](images-are-taken-for-one.md).
 
 **Tests.** `tests/s3/test_same_size_and_time.py`. The simulator gives its files a fixed change time, so that seeds repeat.
 
-**Cost.** The client and the worker each make one more `stat` for each file of a unit, and may read 4 KiB. If they see different copies, the client reads the whole input.
+**Cost.** The client and the worker each make one more `stat` for each file of a unit. If they see different copies, the client reads the whole input.
 A resumed load reads again a file that has had a `chmod` or a new link, and ignores the notes of earlier releases.

@@ -1,11 +1,13 @@
 #include "records/input/unit_stamp.h"
 
 #include <fmt/core.h>
+#include <linux/magic.h>
+#include <sys/statfs.h>
 
+#include <optional>
 #include <string>
 
 #include "records/files/posix_files.h"
-#include "records/files/storage.h"
 #include "records/files/watchdog.h"
 #include "records/input/megatron_files.h"
 #include "records/s3/location.h"
@@ -16,29 +18,29 @@
 namespace eshuf {
 namespace {
 
-constexpr uint64_t kSampleBytes = 4 * kKiB;
+constexpr decltype(statfs::f_type) kLustreMagic = 0x0BD00BD0;
 
-// No tool sets a change time. But a mounted bucket or a read-only image gives the modification time
-// in its place, and may number its inodes otherwise on each machine. There some bytes stand in.
-std::string FactsOf(pb::InputUnit& unit) {
-  std::string facts;
-  bool has_sample = false;
-  for (const pb::InputFile* const file : FilesAndIndexes(unit)) {
-    const std::string& path = file->path();
-    if (IsS3Url(path)) continue;
-    const auto status = AskWatched(path, kFileCallTimeout, [path] { return posix::Status(path); });
-    if (!status) throw Error(ErrorKind::kNotFound, "{}: no such file", path);
-    const timespec changed = status->st_ctim;
-    facts += fmt::format("{}.{} ", changed.tv_sec, changed.tv_nsec);
-    if (changed.tv_sec != status->st_mtim.tv_sec || changed.tv_nsec != status->st_mtim.tv_nsec) {
-      facts += fmt::format("{} ", status->st_ino);
-    } else if (!has_sample) {
-      const uint64_t begin = file == &unit.extents(0).file() ? unit.extents(0).begin() : 0;
-      facts += ReadRange(*file, begin, kSampleBytes);
-      has_sample = true;
-    }
+// No tool sets a change time. But an image or a mounted bucket makes one up: in whole seconds, or
+// as a copy of the modification time. Lustre keeps real ones in whole seconds.
+bool HasRealChangeTime(const std::string& path, const struct stat& status) {
+  const timespec changed = status.st_ctim;
+  const bool is_whole = changed.tv_nsec == 0;
+  const bool is_copy =
+      changed.tv_sec == status.st_mtim.tv_sec && changed.tv_nsec == status.st_mtim.tv_nsec;
+  if (!is_whole && !is_copy) return true;
+  struct statfs mount{};
+  if (statfs(path.c_str(), &mount) != 0) return false;
+  if (is_whole) return mount.f_type == kLustreMagic;
+  return mount.f_type != FUSE_SUPER_MAGIC && mount.f_type != EROFS_SUPER_MAGIC_V1;
+}
+
+// Throws if only the file's bytes could tell it from another.
+std::string FactsOf(const std::string& path) {
+  const std::optional<struct stat> status = posix::Status(path);
+  if (!status || !HasRealChangeTime(path, *status)) {
+    throw Error(ErrorKind::kNotFound, "{}: no change time", path);
   }
-  return facts;
+  return fmt::format("{}.{} {} ", status->st_ctim.tv_sec, status->st_ctim.tv_nsec, status->st_ino);
 }
 
 }  // namespace
@@ -46,7 +48,11 @@ std::string FactsOf(pb::InputUnit& unit) {
 uint64_t StampOf(pb::InputUnit unit) {
   std::string facts;
   try {
-    facts = FactsOf(unit);
+    for (const pb::InputFile* const file : FilesAndIndexes(unit)) {
+      const std::string& path = file->path();
+      if (IsS3Url(path)) continue;
+      facts += AskWatched(path, kFileCallTimeout, [path] { return FactsOf(path); });
+    }
   } catch (const Error& error) {
     if (error.kind() == ErrorKind::kUnavailable) throw;
     facts = SecureRandomBytes(sizeof(uint64_t));

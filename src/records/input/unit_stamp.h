@@ -10,8 +10,8 @@ namespace eshuf {
 
 // Equal stamps mean the same files, unchanged, even on two machines that share them. Unequal ones
 // say nothing, since a copy has another stamp. It is 0 for a unit of objects, whose ETags follow
-// from their bytes. A file that cannot be read gives a stamp that equals no other, and its reader
-// tells the cause. It blocks, and throws kUnavailable if a mount hangs.
+// from their bytes. A file that is missing, or has no change time of its own, gives a stamp that
+// equals no other. It blocks, and throws kUnavailable if a mount hangs.
 uint64_t StampOf(pb::InputUnit unit);
 
 }  // namespace eshuf
