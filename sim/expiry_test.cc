@@ -1,10 +1,11 @@
-// Expiry beside a wrong clock.
+// Expiry beside a wrong clock, and of what a lease owns.
 #include <gtest/gtest.h>
 
 #include <cstdint>
 #include <nlohmann/json.hpp>
 #include <string>
 
+#include "cluster/protocol/leases.h"
 #include "sim/beds.h"
 #include "sim/cluster.h"
 #include "sim/script.h"
@@ -39,6 +40,43 @@ Task<> CancelByALoneSlowClock(Cluster& cluster, ApiClient& api) {
 
 TEST(Expiry, AJobThatEndsByALoneSlowClockIsKeptForItsTime) {
   EXPECT_EQ(Play(1, {.coordinators = 1}, CancelByALoneSlowClock).violation, "");
+}
+
+Task<> LeaveThreeLeases(Cluster& cluster, ApiClient& api) {
+  const std::string left = "shuffle-000000000000000a";
+  const std::string renewed = "shuffle-000000000000000b";
+  const std::string lasting = "shuffle-000000000000000c";
+  nlohmann::json hold = {{"holder", "first"}, {"sign", 0}};
+  for (const std::string& lease : {left, lasting, renewed}) {
+    hold["brief"] = lease != lasting;
+    co_await api.Post("/v1/leases/" + lease, hold);
+    co_await AddDataset(api, lease + "-data", 10'000, 8);
+    const nlohmann::json job = {
+        {"datasets", {lease + "-data"}}, {"seed", "1"}, {"run", lease + '-'}};
+    co_await api.Post("/v1/jobs", job);
+  }
+  for (int renewals = 0; renewals < 20; ++renewals) {
+    const nlohmann::json listing = co_await api.Get("/v1/datasets");
+    if (renewals < 10) EXPECT_EQ(listing.at("datasets").size(), 3);
+    co_await cluster.client.Sleep(kBriefLeaseLife / 10);
+    co_await api.Post("/v1/leases/" + renewed, hold);
+  }
+  co_await cluster.client.Sleep(kBriefLeaseLife / 2);
+  const nlohmann::json jobs = co_await api.Get("/v1/jobs");
+  EXPECT_EQ(jobs.at("total"), 2);
+  for (const std::string& lease : {left, lasting, renewed}) {
+    const Result<nlohmann::json> dataset = co_await Try(api.Get("/v1/datasets/" + lease + "-data"));
+    EXPECT_EQ(dataset.ok(), lease != left) << lease;
+  }
+  hold["holder"] = "second";
+  const nlohmann::json taken = co_await api.Post("/v1/leases/" + left, hold);
+  const nlohmann::json refused = co_await api.Post("/v1/leases/" + renewed, hold);
+  EXPECT_EQ(taken.at("holder"), "second");
+  EXPECT_EQ(refused.at("holder"), "first");
+}
+
+TEST(Expiry, WhatALeaseOwnsIsRemovedOnceItHasBeenIdleForItsLife) {
+  EXPECT_EQ(Play(1, {.coordinators = 1}, LeaveThreeLeases).violation, "");
 }
 
 }  // namespace

@@ -123,7 +123,8 @@ ListedInputs ListWithinMemory(const LocalShuffleOptions& options, bool as_source
                         ListingBytesMax(request.memory_bytes),
                         refuse,
                         footers_at_once,
-                        admit_manifests});
+                        admit_manifests,
+                        options.is_output});
   if (options.mix.after) admit_manifests(inputs.files, BytesToReadManifest(options.mix.after->job));
   options.on_listed(inputs);
   request.exclusion_bytes = ExclusionBytes(options.mix);

@@ -34,6 +34,7 @@ struct LocalShuffleOptions {
   ProgressSink progress;
   // Before this, the command may be begun again.
   std::function<void(const Inputs&)> on_listed = [](const Inputs&) {};
+  std::function<bool(const pb::InputFile&)> is_output{};  // See ListingOptions.
 };
 
 struct LocalShuffleResult {

@@ -16,7 +16,6 @@ from cluster_shuffles import (
     put_input,
     stop_after_some_shards,
 )
-from open_bugs import open_bug, the_bug
 from s3_objects import lines
 from s3_server import KEYS
 
@@ -169,7 +168,6 @@ def test_a_run_that_another_has_overtaken_says_so(s3_cluster, proxy, bucket, tmp
     assert not holdings(s3_cluster)
 
 
-@open_bug("an export's claim follows from the manifest, which does not tell Parquet's compression")
 def test_two_runs_do_not_mix_parquet_compressions(s3_cluster, proxy, bucket, tmp_path):
     pq.write_table(pa.table({"x": range(500)}), tmp_path / "t.parquet")
     bucket.put("in/t.parquet", (tmp_path / "t.parquet").read_bytes())
@@ -184,10 +182,11 @@ def test_two_runs_do_not_mix_parquet_compressions(s3_cluster, proxy, bucket, tmp
         return compressions() == {"ZSTD"}
 
     wait_until(write_some_shards, "the first run has written a shard")
-    s3_cluster.attempt(*command(bucket, "--seed=1"))  # A refusal would be right.
-    found = compressions()
-    with the_bug():
-        assert len(found) == 1
+    for _ in "unfinished", "finished":
+        assert "--compress zstd" in s3_cluster.fail(*command(bucket, "--seed=1"))
+        s3_cluster.run(*command(bucket, "--seed=1", "--compress=zstd"))
+        assert compressions() == {"ZSTD"}
+    assert not holdings(s3_cluster)
 
 
 def test_refusals_leave_nothing_and_a_finished_output_stays(s3_cluster, bucket, tmp_path):

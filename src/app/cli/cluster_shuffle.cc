@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
+#include <memory>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <set>
@@ -12,24 +14,23 @@
 
 #include "app/cli/api_command.h"
 #include "app/cli/connection.h"
+#include "app/cli/shuffle_folder.h"
 #include "app/cli/shuffle_holdings.h"
 #include "app/cli/steps.h"
 #include "app/launch/machine.h"
 #include "cluster/client/exclusions.h"
 #include "cluster/client/load/coding_choice.h"
+#include "cluster/coordinator/catalog/jobs.h"
 #include "cluster/coordinator/catalog/records.h"
 #include "local/mixer.h"
-#include "records/files/storage.h"
 #include "records/format/manifest.h"
 #include "records/format/parquet_header.h"
-#include "records/input/own_output.h"
 #include "records/input/recipe_inputs.h"
 #include "records/order/job_key.h"
 #include "records/order/mixture.h"
 #include "records/output/output_reader.h"
-#include "records/output/shared_output.h"
-#include "records/s3/location.h"
 #include "runtime/base/bytes.h"
+#include "runtime/base/task_group.h"
 
 namespace eshuf {
 namespace {
@@ -47,17 +48,28 @@ constexpr const char* kPlain = "-plain";
 constexpr const char* kCached = "-cached";
 constexpr const char* kStored = "-stored";
 
-enum class Folder : uint8_t { kEmpty, kUnfinished, kFinished };
+// Loads run side by side while they have no more files, or pieces of large ones, than this. A
+// larger load keeps the cluster and this process busy by itself.
+constexpr uint64_t kPiecesAtOnce = 32;
+constexpr uint64_t kPieceBytes = 12 * kMiB;
 
-Error Occupied(const std::string& folder, std::string_view by) {
-  return {ErrorKind::kConflict,
-          "{}: the output folder is not empty (it holds {}), and is never overwritten", folder, by};
+uint64_t PiecesOf(const Inputs& inputs) {
+  uint64_t pieces = 0;
+  for (const pb::InputFile& file : inputs.files) {
+    if (file.stream()) return kPiecesAtOnce;
+    const bool is_whole = IsNamedAsCompressed(file);
+    pieces += is_whole ? 1 : 1 + (file.size() / kPieceBytes);
+  }
+  return std::clamp<uint64_t>(pieces, 1, kPiecesAtOnce);
 }
 
-// A failed export tells only its message, and not the kind of its error.
-bool IsOccupied(const Error& error) {
-  return std::string_view(error.what()).find(": the output folder is not empty (") !=
-         std::string_view::npos;
+bool Mentions(const Error& error, std::string_view words) {
+  return std::string_view(error.what()).find(words) != std::string_view::npos;
+}
+
+// A quota counts records before they are compressed.
+bool IsLackOfDiskRoom(const Error& error) {
+  return error.kind() == ErrorKind::kExhausted && !Mentions(error, " its quota of ");
 }
 
 // Whether the cluster says that a job or a dataset does not exist.
@@ -68,73 +80,30 @@ bool IsLossOfData(const Error& error) {
          (message.starts_with("dataset ") && message.ends_with(" was removed"));
 }
 
-// Refuses before the load what the export would refuse after it. Only the workers need the right to
-// look, and the export has the last word.
-Folder LookAtOutput(const std::string& path, const LocalShuffleOptions& options) {
-  if (!IsS3Url(path)) RequireLocalPath(path);
-  std::set<std::string> names = NamesIfAllowed(path).value_or(std::set<std::string>());
-  names.erase("lost+found");
-  if (names.empty()) return Folder::kEmpty;
-  if (FindManifest(path)) {
-    const Manifest manifest = ReadManifest(path);
-    const bool may_be_ours =
-        manifest.epoch == options.epoch &&
-        options.shards.value_or(manifest.shards.size()) == manifest.shards.size();
-    if (!may_be_ours) throw Occupied(path, "another manifest");
-    RequireNoOtherShards(path, manifest);
-    return Folder::kFinished;
-  }
-  if (!names.contains(std::string(kNotesName))) throw Occupied(path, *names.begin());
-  return Folder::kUnfinished;
-}
-
-uint64_t FileBytes(const Inputs& inputs) {
-  uint64_t bytes = 0;
-  for (const pb::InputFile& file : inputs.files) bytes += file.size();
-  return bytes;
-}
-
 // Workers take shorter rows of Parquet than this process does.
 bool IsRefusalOfCache(const Error& error, const pb::Format& format) {
-  return error.kind() == ErrorKind::kInvalid &&
-         (IsParquet(format) || std::string_view(error.what()).find("--cache") != std::string::npos);
+  return error.kind() == ErrorKind::kInvalid && (IsParquet(format) || Mentions(error, "--cache"));
 }
 
 class ClusterShuffle {
  public:
-  ClusterShuffle(const LocalShuffleOptions& options, bool is_preview, ProgressBar& bar)
-      : options_(options),
-        bar_(&bar),
-        path_(ExportPath(options.output)),
-        holdings_(cluster_, path_) {
+  ClusterShuffle(const LocalShuffleOptions& options, ProgressBar& bar)
+      : options_(options), bar_(&bar), path_(ExportPath(options.output)) {
     MakeJobKey(options.seed, options.epoch);  // Checks the seed.
-    const Inputs inputs = ListForShuffle(options, /*as_sources=*/is_preview);
-    format_ = inputs.format;
-    result_ = {.files = inputs.files.size(),
-               .files_left_out = inputs.files_left_out,
-               .header_notes = inputs.notes};
-    if (is_preview || !options.mix.empty()) {
-      mixer_.emplace(options.mix, SourceNames(options), inputs, options.seed, options.epoch);
-    }
-    sources_.resize(mixer_ ? SourceNames(options).size() : 1, {.inputs = {.format = format_}});
-    for (const pb::InputFile& file : inputs.files) {
-      sources_[file.source()].inputs.files.emplace_back(file).clear_source();
-      has_pipes_ |= file.stream();
-    }
-    for (Source& source : sources_) source.stem = holdings_.DatasetName(source.inputs);
   }
 
   LocalShuffleResult Shuffle(bool seed_is_drawn) {
     seed_is_drawn_ = seed_is_drawn;
+    const ShuffleLease lease(cluster_, {LeaseNameFor(OneSpelling(path_)), path_}, *bar_);
     folder_ = LookAtOutput(path_, options_);
+    List(/*as_sources=*/!options_.mix.empty());
+    holdings_ = std::make_unique<ShuffleHoldings>(cluster_, lease);
     try {
-      if (folder_ == Folder::kFinished && ReadManifest(path_).seed != options_.seed &&
-          !(seed_is_drawn && holdings_.HasJobs())) {
-        throw Occupied(path_, "another manifest");
-      }
+      if (!seed_is_drawn || !holdings_->HasJobs()) RequireFolderOfSeed();
       MakeRoom();
       LoadWhereItFits();
       const Json job = RunJob();
+      is_exporting_ = true;
       bar_->BeginStep(kJobEnd, 1);
       ExportJob(
           cluster_,
@@ -144,15 +113,13 @@ class ClusterShuffle {
     } catch (const Error& error) {
       CleanUpAfter(error);
       if (!IsLossOfData(error)) throw;
-      // Only the job could tell whether a folder that is finished by now has this run's records.
       throw Error(error.kind(),
-                  "{}: this command's data was removed from the cluster ({}), as when another "
-                  "`shuffle --cluster` writes the same folder. Run it again to check or finish "
-                  "the folder",
+                  "{}: this command's data was removed from the cluster ({}). Run it again to "
+                  "check or finish the folder",
                   path_, error.what());
     }
     try {
-      holdings_.RemoveDatasetsBut({});
+      holdings_->RemoveDatasetsBut({});
     } catch (const Error& error) {
       throw Error(error.kind(), "{} is whole, but its data may still be on the cluster: {}", path_,
                   error.what());
@@ -161,13 +128,18 @@ class ClusterShuffle {
   }
 
   LocalShuffleResult Preview() {
+    List(/*as_sources=*/true);
+    std::string subject = "a dry run of";
+    for (const Source& source : sources_) subject += source.identity;
+    const ShuffleLease lease(cluster_, {LeaseNameFor(subject)}, *bar_);
+    holdings_ = std::make_unique<ShuffleHoldings>(cluster_, lease);
     try {
       LoadWhereItFits();
     } catch (const Error&) {
-      holdings_.RemoveAllButEarlier();
+      holdings_->RemoveDatasetsBut({});
       throw;
     }
-    holdings_.RemoveAllButEarlier();
+    holdings_->RemoveDatasetsBut({});
     result_.sources = mixer_->Expected();
     result_.plan = PlanOutput(options_, format_, likely_);
     *result_.plan.mutable_mix() = mixer_->mix();
@@ -177,9 +149,34 @@ class ClusterShuffle {
  private:
   struct Source {
     Inputs inputs;
-    std::string stem{};
-    std::string dataset{};  // The stem, and the way in which it is kept.
+    std::string identity{};
+    std::string dataset{};  // Its stem, and the way in which it is kept.
+    // A dataset from which the folder was begun. Only its records can tell if it is this source's.
+    std::string counterpart{};
   };
+
+  void List(bool as_sources) {
+    options_.is_output = FilesOfFolder(path_);
+    const Inputs inputs = ListForShuffle(options_, as_sources);
+    format_ = inputs.format;
+    result_ = {.files = inputs.files.size(),
+               .files_left_out = inputs.files_left_out,
+               .header_notes = inputs.notes};
+    sources_.resize(as_sources ? SourceNames(options_).size() : 1, {.inputs = {.format = format_}});
+    if (sources_.size() > kJobDatasetsMax) {
+      throw Error(ErrorKind::kInvalid,
+                  "each of the {} inputs is a source, and a cluster mixes at most {}. Give files "
+                  "that belong together as one input, which is a folder or a quoted glob",
+                  sources_.size(), kJobDatasetsMax);
+    }
+    if (as_sources)
+      mixer_.emplace(options_.mix, SourceNames(options_), inputs, options_.seed, options_.epoch);
+    for (const pb::InputFile& file : inputs.files) {
+      sources_[file.source()].inputs.files.emplace_back(file).clear_source();
+      has_pipes_ |= file.stream();
+    }
+    for (Source& source : sources_) source.identity = IdentityOf(source.inputs);
+  }
 
   [[nodiscard]] std::vector<std::string> Datasets() const {
     std::vector<std::string> names;
@@ -188,27 +185,62 @@ class ClusterShuffle {
     return names;
   }
 
-  // An export that has begun can be finished only from its own job, which must therefore stay.
-  void RequireNoOtherExport() const {
-    if (folder_ != Folder::kUnfinished || !holdings_.HasJobs() || has_pipes_) return;
-    throw Occupied(path_, "an unfinished shuffle of other inputs or with other flags");
+  [[nodiscard]] std::string Stem(const Source& source) const {
+    return holdings_->DatasetName(source.identity);
+  }
+
+  // For a run that has no earlier job to take a seed from.
+  void RequireFolderOfSeed() const {
+    if (folder_ == FolderState::kFinished && ReadManifest(path_).seed != options_.seed)
+      throw OccupiedFolder(path_, "another manifest");
+    if (folder_ == FolderState::kBegun && seed_is_drawn_) {
+      throw OccupiedFolder(
+          path_, "an unfinished shuffle, which goes on only if you give its seed with --seed");
+    }
+  }
+
+  [[nodiscard]] Error OtherShuffle() const {
+    return OccupiedFolder(path_, folder_ == FolderState::kBegun
+                                     ? "an unfinished shuffle of other inputs or with other flags"
+                                     : "another manifest");
+  }
+
+  // The earlier job whose shards are in the folder, or null. It must stay, for its own command.
+  [[nodiscard]] Json JobOfFolder() {
+    for (const Json& job : holdings_->jobs()) {
+      if (folder_ == FolderState::kEmpty || job.at("state") != "committed") continue;
+      if (folder_ == FolderState::kFinished ? job.at("seed") == ReadManifest(path_).seed
+                                            : MayHaveClaimed(cluster_, job.at("job"), path_)) {
+        return job;
+      }
+    }
+    return {};
   }
 
   // What an earlier run has called the source's dataset, or "".
   [[nodiscard]] std::string EarlierName(const Source& source) const {
     for (const char* way : {kStored, kCached, kPlain}) {
-      if (!holdings_.Dataset(source.stem + way).is_null()) return source.stem + way;
+      if (!holdings_->Dataset(Stem(source) + way).is_null()) return Stem(source) + way;
     }
     return "";
   }
 
-  // Removes what was loaded from inputs that have changed since.
+  // Removes what was loaded from inputs that have changed since. If the folder was begun from that,
+  // the inputs are compared with it instead: a pipe, or a file with a new link, may be the same.
   void MakeRoom() {
-    if (holdings_.empty()) return;
+    if (holdings_->empty()) return;
     std::set<std::string> own;
     for (const Source& source : sources_) own.insert(EarlierName(source));
-    if (own.contains("")) RequireNoOtherExport();
-    if (folder_ == Folder::kEmpty) holdings_.RemoveDatasetsBut(own);
+    if (folder_ != FolderState::kEmpty && !own.contains("")) return;
+    const Json job = JobOfFolder();
+    if (job.is_null()) return holdings_->RemoveDatasetsBut(own);
+    if (job.at("datasets").size() != sources_.size()) throw OtherShuffle();
+    for (size_t index = 0; Source & source : sources_) {
+      const std::string name = job.at("datasets").at(index++);
+      if (name == EarlierName(source)) continue;
+      if (holdings_->Dataset(name).is_null()) throw OtherShuffle();
+      source.counterpart = name;
+    }
   }
 
   // The size of the records is a guess until they are loaded, and so is that of a mixture. If they
@@ -219,57 +251,99 @@ class ClusterShuffle {
     const auto disks = [this] { return cluster_.Run(FetchDiskCapacity(cluster_.api())); };
     const auto may_begin_anew = [this] {
       const auto is_plain = [](const Source& source) { return source.dataset.ends_with(kPlain); };
-      return std::ranges::any_of(sources_, is_plain) && !holdings_.HasJobs() && !has_pipes_;
+      return std::ranges::any_of(sources_, is_plain) && !holdings_->HasJobs() && !has_pipes_;
     };
     try {
       const DiskCapacity before = disks();
       // What an earlier run has loaded takes some of the room already.
-      if (holdings_.empty() && !has_pipes_) plain_bytes_left_ = PlainBytesMax(before);
+      if (holdings_->empty() && !has_pipes_) plain_bytes_left_ = PlainBytesMax(before);
       Load(CodingPaysForOneEpoch(before, record_bytes) ? kCached : kPlain);
       if (!may_begin_anew() || HasRoomForEpoch(disks(), likely_.bytes)) return;
     } catch (const Error& error) {
-      if (error.kind() != ErrorKind::kExhausted || !may_begin_anew()) throw;
+      if (!IsLackOfDiskRoom(error) || !may_begin_anew()) throw;
     }
     bar_->Say(
         "The disks are too small for the plain records, so they are loaded again, compressed");
-    holdings_.RemoveDatasetsBut({});
+    holdings_->RemoveDatasetsBut({});
     result_.skipped = {};
     result_.knows_skipped = true;
     Load(kCached);
   }
 
+  [[nodiscard]] bool IsLoaded(const Source& source) const {
+    const Json earlier = holdings_->Dataset(source.dataset);
+    return !earlier.is_null() && earlier.at("state") == "ready" && source.counterpart.empty();
+  }
+
   void Load(const char* way) {
-    double total = 1;
-    for (const Source& source : sources_) total += static_cast<double>(FileBytes(source.inputs));
-    for (double done = 0; Source & source : sources_) {
-      const double before =
-          std::exchange(done, done + static_cast<double>(FileBytes(source.inputs)));
-      bar_->BeginStep(kLoadEnd * before / total, kLoadEnd * done / total);
-      source.dataset = EarlierName(source);
-      if (source.dataset.empty()) source.dataset = source.stem + way;
-      try {
-        LoadDataset(source);
-      } catch (const Error& error) {
-        if (source.dataset.ends_with(kStored) || !IsRefusalOfCache(error, format_)) throw;
-        source.dataset = source.stem + kStored;
-        LoadDataset(source);
-      }
+    for (Source& source : sources_) {
+      source.dataset = source.counterpart.empty() ? EarlierName(source) : source.counterpart;
+      if (source.dataset.empty()) source.dataset = Stem(source) + way;
+      if (!IsLoaded(source)) CheckBeforeLoad(source.inputs);
     }
+    bar_->BeginStep(0, kLoadEnd);
+    cluster_.Run(LoadTogether());
     Count();
   }
 
-  void LoadDataset(const Source& source) {
-    if (const Json earlier = holdings_.Dataset(source.dataset);
-        !earlier.is_null() && earlier.at("state") == "ready") {
-      result_.knows_skipped = false;
-      return;
+  // An input that is given twice has one dataset.
+  Task<> LoadTogether() {
+    uint64_t total_bytes = 0;
+    std::map<std::string, Source*> firsts;  // By identity and dataset.
+    std::vector<Source*> due;
+    for (Source& source : sources_) {
+      if (!firsts.try_emplace(source.identity + source.dataset, &source).second) continue;
+      due.push_back(&source);
+      total_bytes += FileBytes(source.inputs);
     }
-    AddOptions options{.dataset = source.dataset,
-                       .cache = !source.dataset.ends_with(kStored),
-                       .plain = source.dataset.ends_with(kPlain),
-                       .is_own_host = IsOwnHost};
+    std::vector<Source*> twins;
+    for (const Source& source : sources_) twins.push_back(firsts[source.identity + source.dataset]);
+    const ByteCounter progress = ShowOn(*bar_, "loading", total_bytes);
+    Semaphore line(1);
+    Semaphore pieces(kPiecesAtOnce);
+    co_await ForEach(cluster_.host(), due.size(), kPiecesAtOnce,
+                     [&](size_t index) { return LoadInTurn(*due[index], line, pieces, progress); });
+    for (size_t index = 0; Source & source : sources_) source.dataset = twins[index++]->dataset;
+  }
+
+  Task<> LoadInTurn(Source& source, Semaphore& line, Semaphore& pieces,
+                    const ByteCounter& progress) {
+    std::vector<Semaphore::Permit> permits(PiecesOf(source.inputs));
+    {
+      const Semaphore::Permit first_in_line = co_await line.Acquire();
+      for (Semaphore::Permit& permit : permits) permit = co_await pieces.Acquire();
+    }
+    AddOptions options{.is_own_host = IsOwnHost};
+    options.pool_bytes = options.pool_bytes / kPiecesAtOnce * permits.size();
+    options.on_progress = [&progress, most = uint64_t{0}](uint64_t done) mutable {
+      if (done > most) progress(done - std::exchange(most, done));
+    };
+    const Result<> loaded = co_await Try(LoadDataset(source, options));
+    if (loaded.ok()) co_return;
+    const bool is_no_cache =
+        !source.dataset.ends_with(kStored) && IsRefusalOfCache(loaded.error(), format_);
+    if (!source.counterpart.empty()) {
+      const bool differs =
+          loaded.Is(ErrorKind::kConflict) && Mentions(loaded.error(), source.counterpart);
+      throw differs || is_no_cache ? OtherShuffle() : loaded.error();
+    }
+    if (!is_no_cache) throw Error(loaded.error());
+    source.dataset = Stem(source) + kStored;
+    co_await LoadDataset(source, options);
+  }
+
+  // A load under the name of a counterpart only compares the records.
+  Task<> LoadDataset(const Source& source, AddOptions options) {
+    if (IsLoaded(source)) {
+      result_.knows_skipped = false;
+      co_return;
+    }
+    options.dataset = source.dataset;
+    options.cache = !source.dataset.ends_with(kStored);
+    options.plain = source.dataset.ends_with(kPlain);
     if (options.plain) options.plain_bytes_max = plain_bytes_left_;
-    const AddResult added = LoadFiles(cluster_, options, source.inputs, /*in_place=*/false, *bar_);
+    const AddResult added =
+        co_await LoadFiles(cluster_.api(), options, source.inputs, /*in_place=*/false);
     if (plain_bytes_left_)
       *plain_bytes_left_ -= std::min(*plain_bytes_left_, added.summary.digest().bytes());
     const pb::ReadCounts& counts = added.counts;
@@ -326,10 +400,19 @@ class ClusterShuffle {
   Json RunJob() {
     bar_->BeginStep(kLoadEnd, kJobEnd);
     PlanOutput(options_, format_, likely_);  // The cluster checks no recipe's count of shards.
-    const std::string run = holdings_.RunName(RequestWith(seed_is_drawn_ ? "" : options_.seed));
-    const Json earlier = holdings_.Job(run);
-    if (earlier.is_null()) RequireNoOtherExport();
-    if (holdings_.HasJobs() && folder_ == Folder::kEmpty) holdings_.RemoveJobsBut(run);
+    std::string run = holdings_->RunName(RequestWith(""));
+    Json earlier = holdings_->Job(run);
+    // A run may be given the seed that an earlier one drew.
+    if (!seed_is_drawn_ && (earlier.is_null() || earlier.at("seed") != options_.seed)) {
+      run = holdings_->RunName(RequestWith(options_.seed));
+      earlier = holdings_->Job(run);
+    }
+    if (earlier.is_null()) {
+      if (!JobOfFolder().is_null()) throw OtherShuffle();
+      RequireFolderOfSeed();
+    }
+    if (holdings_->HasJobs() && (earlier.is_null() || folder_ == FolderState::kEmpty))
+      holdings_->RemoveJobsBut(run);
     if (seed_is_drawn_) {
       if (!earlier.is_null()) options_.seed = earlier.at("seed");
       bar_->Say(fmt::format("Drew the seed {}", options_.seed));
@@ -357,18 +440,22 @@ class ClusterShuffle {
     }
   }
 
-  // What an earlier run has loaded outlasts a typing error in this one.
+  // What an earlier run has loaded outlasts a typing error in this one. Once the export may have
+  // begun, only the job has the seed that was drawn, and the records that came from a pipe.
   void CleanUpAfter(const Error& failure) {
-    const bool would_fail_again = failure.kind() == ErrorKind::kInvalid || IsOccupied(failure) ||
-                                  folder_ == Folder::kFinished || has_pipes_;
+    const bool is_of_no_use =
+        IsOccupiedFolder(failure) || folder_ == FolderState::kFinished ||
+        (!is_exporting_ && (failure.kind() == ErrorKind::kInvalid || has_pipes_));
     try {
-      if (would_fail_again) holdings_.RemoveAllButEarlier();
-      const std::string commands = holdings_.RemovalCommands();
+      if (is_of_no_use) holdings_->RemoveAllButEarlier();
+      const std::string commands = holdings_->RemovalCommands();
       if (commands.empty()) return;
       bar_->Say(fmt::format(
-          "What is done stays on the cluster, so that the same command can go on. To give up: {}",
+          "What {} stays on the cluster for a week, so that {} command can go on. To give up: {}",
+          is_of_no_use ? "an earlier run has done" : "is done", is_of_no_use ? "its" : "the same",
           commands));
-    } catch (const Error&) {
+    } catch (const Error& error) {
+      if (error.kind() == ErrorKind::kConflict) return;  // It is another run's by now.
       bar_->Say("What is done may stay on the cluster, so that the same command can go on");
     }
   }
@@ -377,10 +464,11 @@ class ClusterShuffle {
   ProgressBar* bar_;
   std::string path_;
   Connection cluster_;
-  ShuffleHoldings holdings_;
+  std::unique_ptr<ShuffleHoldings> holdings_;  // Once it has the lease.
   bool seed_is_drawn_ = false;
   bool has_pipes_ = false;
-  Folder folder_ = Folder::kEmpty;  // As this run found it.
+  bool is_exporting_ = false;
+  FolderState folder_ = FolderState::kEmpty;  // As this run found it.
   pb::Format format_;
   std::vector<Source> sources_;  // One for all inputs, unless they are mixed.
   std::optional<Mixer> mixer_;
@@ -395,11 +483,11 @@ class ClusterShuffle {
 
 LocalShuffleResult ShuffleOnCluster(const LocalShuffleOptions& options, bool seed_is_drawn,
                                     ProgressBar& bar) {
-  return ClusterShuffle(options, /*is_preview=*/false, bar).Shuffle(seed_is_drawn);
+  return ClusterShuffle(options, bar).Shuffle(seed_is_drawn);
 }
 
 LocalShuffleResult PreviewOnCluster(const LocalShuffleOptions& options, ProgressBar& bar) {
-  return ClusterShuffle(options, /*is_preview=*/true, bar).Preview();
+  return ClusterShuffle(options, bar).Preview();
 }
 
 }  // namespace eshuf

@@ -8,7 +8,7 @@ namespace eshuf {
 
 // Removes what it has put on the cluster once the output is whole, or if the request is refused.
 // After any other failure that stays, and the same call goes on from it. With `seed_is_drawn`, it
-// then takes the earlier call's seed.
+// then takes the earlier call's seed. Throws kConflict while another call writes the same folder.
 LocalShuffleResult ShuffleOnCluster(const LocalShuffleOptions& options, bool seed_is_drawn,
                                     ProgressBar& bar);
 

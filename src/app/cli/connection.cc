@@ -52,13 +52,13 @@ void TellOfDelay(std::string_view cause) {
 
 }  // namespace
 
-Connection::Connection()
+Connection::Connection(bool tells_of_delays)
     : host_(RealHost::Make()),
       secure_(SecureNetworkIfNeeded(*host_)),
       api_(*host_, {.urls = Urls(),
                     .token = Setting("ESHUF_TOKEN"),
                     .secure = secure_.get(),
-                    .on_delay = TellOfDelay}) {}
+                    .on_delay = tells_of_delays ? TellOfDelay : nullptr}) {}
 
 std::string Connection::Fetch(std::string path, HttpQuery query) {
   HttpRequest request{.method = "GET", .path = std::move(path), .query = std::move(query)};

@@ -15,7 +15,7 @@ namespace eshuf {
 // The cluster that ESHUF_URL and ESHUF_TOKEN name.
 class Connection {
  public:
-  Connection();  // Throws kInvalid if either is missing.
+  explicit Connection(bool tells_of_delays = true);  // Throws kInvalid if either is missing.
 
   RealHost& host() { return *host_; }
   ApiClient& api() { return api_; }

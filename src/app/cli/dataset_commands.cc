@@ -105,7 +105,7 @@ void PrintAdded(const AddOptions& options, const Inputs& inputs, const AddResult
 }
 
 void Add(const Arguments& arguments) {
-  const AddOptions options = OptionsFor(arguments);
+  AddOptions options = OptionsFor(arguments);
   Connection connection;
   const RuleOptions rules{.mode = RuleOptions::Mode::kDefer,
                           .sets = arguments.several_sets ? Sets::kSeveral : Sets::kOne,
@@ -118,10 +118,14 @@ void Add(const Arguments& arguments) {
         {.paths = arguments.inputs, .format_name = arguments.format, .columns = arguments.columns},
         inputs);
   if (arguments.in_place) RequirePlainFiles(inputs);
+  CheckBeforeLoad(inputs);
   AddResult result;
   {
     ProgressBar bar;
-    result = LoadFiles(connection, options, inputs, arguments.in_place, bar);
+    options.on_progress = [&bar, total = FileBytes(inputs)](uint64_t done) {
+      bar.ShowBytes("loading", done, total);
+    };
+    result = connection.Run(LoadFiles(connection.api(), options, inputs, arguments.in_place));
   }
   if (!result.beyond_workers.empty()) {
     fmt::print(stderr,

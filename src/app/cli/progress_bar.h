@@ -17,6 +17,8 @@ class ProgressBar {
   ProgressBar& operator=(const ProgressBar&) = delete;
   ~ProgressBar();
 
+  [[nodiscard]] bool is_shown() const { return on_terminal_; }
+
   // For work in several steps: what is shown from now on fills this stretch of the bar.
   void BeginStep(double from, double to);
 

@@ -4,14 +4,15 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <filesystem>
 
 #include "app/cli/api_command.h"
 #include "cluster/client/load/sources.h"
+#include "cluster/protocol/leases.h"
 #include "records/files/in_parallel.h"
 #include "records/s3/location.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
+#include "runtime/base/task_group.h"
 #include "runtime/io/machine_limits.h"
 
 namespace eshuf {
@@ -20,14 +21,9 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr size_t kFilesPerThread = 10'000;
+constexpr size_t kRemovalsAtOnce = 16;
 
 std::string ShortHash(std::string_view text) { return Hex(Sha256(text).substr(0, 8)); }
-
-std::string OneSpelling(std::string_view output) {
-  const std::string path =
-      IsS3Url(output) ? std::string(output) : std::filesystem::weakly_canonical(output).string();
-  return path.substr(0, path.find_last_not_of('/') + 1);
-}
 
 // Tools such as `cp -p` and `rsync` set a file's modification time, but none sets its change time.
 std::string Identity(pb::InputFile file) {
@@ -44,22 +40,36 @@ std::string Identity(pb::InputFile file) {
          index;
 }
 
-}  // namespace
-
-ShuffleHoldings::ShuffleHoldings(Connection& cluster, std::string_view output)
-    : cluster_(&cluster), prefix_(fmt::format("shuffle-{}-", ShortHash(OneSpelling(output)))) {
-  Look();
-  for (const auto& [name, dataset] : datasets_) earlier_datasets_.insert(name);
-  for (const Json& job : jobs_) earlier_jobs_.insert(TextAt(job, "job"));
+// A user or an expiry may have been first.
+Task<> RemoveIfThere(ApiClient& api, std::string path) {
+  const Result<Json> removed = co_await Try(api.Delete(std::move(path)));
+  if (!removed.Is(ErrorKind::kNotFound)) removed.ThrowIfFailed();
 }
 
-std::string ShuffleHoldings::DatasetName(const Inputs& inputs) const {
+}  // namespace
+
+std::string IdentityOf(const Inputs& inputs) {
   std::string all = Sha256(inputs.format.SerializeAsString());
   std::vector<std::string> each(inputs.files.size());
   InParallel(each.size(), std::min<size_t>(1 + (each.size() / kFilesPerThread), CoresAllowed()),
              [&](size_t index) { each[index] = Identity(inputs.files[index]); });
   for (const std::string& identity : each) all += identity;
-  return prefix_ + ShortHash(all);
+  return ShortHash(all);
+}
+
+std::string LeaseNameFor(std::string_view subject) {
+  return std::string(kLeaseNameStart) + ShortHash(subject);
+}
+
+ShuffleHoldings::ShuffleHoldings(Connection& cluster, const ShuffleLease& lease)
+    : cluster_(&cluster), prefix_(lease.name() + '-') {
+  Look();
+  for (const auto& [name, dataset] : datasets_) earlier_datasets_.insert(name);
+  for (const Json& job : jobs_) earlier_jobs_.insert(TextAt(job, "job"));
+}
+
+std::string ShuffleHoldings::DatasetName(std::string_view identity) const {
+  return prefix_ + std::string(identity);
 }
 
 std::string ShuffleHoldings::RunName(const Json& request) const {
@@ -98,28 +108,31 @@ void ShuffleHoldings::Look() {
   }
 }
 
-// Another run of the same command may have been first.
-void ShuffleHoldings::Remove(const std::string& path) {
-  const Result<Json> removed = cluster_->Run(Try(cluster_->api().Delete(path)));
-  if (!removed.Is(ErrorKind::kNotFound)) removed.ThrowIfFailed();
+void ShuffleHoldings::Remove(const std::vector<std::string>& paths) {
+  cluster_->Run(ForEach(cluster_->host(), paths.size(), kRemovalsAtOnce, [&](size_t index) {
+    return RemoveIfThere(cluster_->api(), paths[index]);
+  }));
 }
 
 void ShuffleHoldings::RemoveDatasetsBut(const std::set<std::string>& kept) {
   Look();
   const auto is_kept = [&](const std::string& name) { return kept.contains(name); };
   for (const Json& job : jobs_) {
-    if (!std::ranges::all_of(job.at("datasets"), is_kept)) Remove("/v1/jobs/" + TextAt(job, "job"));
+    if (!std::ranges::all_of(job.at("datasets"), is_kept))
+      Remove({"/v1/jobs/" + TextAt(job, "job")});
   }
+  std::vector<std::string> paths;
   for (const auto& [name, dataset] : datasets_) {
-    if (!is_kept(name)) Remove("/v1/datasets/" + name);
+    if (!is_kept(name)) paths.push_back("/v1/datasets/" + name);
   }
+  Remove(paths);
   Look();
 }
 
 void ShuffleHoldings::RemoveJobsBut(std::string_view kept_run) {
   Look();
   for (const Json& job : jobs_) {
-    if (job.at("run") != kept_run) Remove("/v1/jobs/" + TextAt(job, "job"));
+    if (job.at("run") != kept_run) Remove({"/v1/jobs/" + TextAt(job, "job")});
   }
   Look();
 }
@@ -127,7 +140,7 @@ void ShuffleHoldings::RemoveJobsBut(std::string_view kept_run) {
 void ShuffleHoldings::RemoveAllButEarlier() {
   RemoveDatasetsBut(earlier_datasets_);
   for (const Json& job : jobs_) {
-    if (!earlier_jobs_.contains(TextAt(job, "job"))) Remove("/v1/jobs/" + TextAt(job, "job"));
+    if (!earlier_jobs_.contains(TextAt(job, "job"))) Remove({"/v1/jobs/" + TextAt(job, "job")});
   }
 }
 

@@ -1,6 +1,6 @@
 // The datasets and jobs that `shuffle --cluster` keeps on the cluster while it works. Their names
 // are hashes of what they stand for, so a second run finds its own, and never takes those of other
-// inputs or flags. All names for one output begin alike.
+// inputs or flags. All begin with the name of its lease.
 #pragma once
 
 #include <map>
@@ -11,23 +11,30 @@
 #include <vector>
 
 #include "app/cli/connection.h"
+#include "app/cli/shuffle_lease.h"
 #include "records/input/input.h"
 
 namespace eshuf {
 
+// This changes with any file's size or version, and with the way in which it is read. A pipe has a
+// new one each time.
+std::string IdentityOf(const Inputs& inputs);
+
+// For the runs that write one output, or the dry runs that read the same inputs.
+std::string LeaseNameFor(std::string_view subject);
+
 class ShuffleHoldings {
  public:
-  // Looks up what earlier runs for this output have left.
-  ShuffleHoldings(Connection& cluster, std::string_view output);
+  // Looks up what the lease's earlier holders have left.
+  ShuffleHoldings(Connection& cluster, const ShuffleLease& lease);
 
-  // The beginning of a name, which changes with any file's size or version, and with the way in
-  // which it is read. A pipe gets a new name each time.
-  [[nodiscard]] std::string DatasetName(const Inputs& inputs) const;
+  [[nodiscard]] std::string DatasetName(std::string_view identity) const;  // Only its beginning.
   [[nodiscard]] std::string RunName(const nlohmann::json& request) const;
 
   // What earlier runs have left, as the HTTP API describes it. Null if there is none.
   [[nodiscard]] nlohmann::json Dataset(const std::string& name) const;
   [[nodiscard]] nlohmann::json Job(const std::string& run) const;
+  [[nodiscard]] const std::vector<nlohmann::json>& jobs() const { return jobs_; }
   [[nodiscard]] bool HasJobs() const { return !jobs_.empty(); }
   [[nodiscard]] bool empty() const { return datasets_.empty(); }
 
@@ -41,7 +48,7 @@ class ShuffleHoldings {
 
  private:
   void Look();
-  void Remove(const std::string& path);
+  void Remove(const std::vector<std::string>& paths);
 
   Connection* cluster_;
   std::string prefix_;

@@ -31,6 +31,8 @@ constexpr size_t kHeaderBytesMax = 450'000;
 // Each request waits a second at the coordinator, so one that is silent for this long is stuck.
 constexpr Duration kWaitTimeout = kCallTimeout;
 
+constexpr Duration kReminderPeriod = 5 * kDelayWorthTelling;
+
 void RequireShortHeader(const Inputs& inputs) {
   if (inputs.format.header().size() <= kHeaderBytesMax) return;
   throw Error(ErrorKind::kInvalid,
@@ -80,7 +82,7 @@ void ExportByWorkers(Connection& cluster, const ExportOptions& options, Progress
     status = cluster.Run(cluster.api().Post(JobPath(options.job, "export"), request));
     if (status.contains("waiting_for") && std::chrono::steady_clock::now() >= next_word) {
       bar.Say("Waiting for " + Printable(status.value("waiting_for", "")));
-      next_word = std::chrono::steady_clock::now() + (5 * kDelayWorthTelling);
+      next_word = std::chrono::steady_clock::now() + kReminderPeriod;
     }
     bar.ShowBytes("exporting", status.at("bytes_done"), status.at("bytes"));
   }
@@ -97,15 +99,20 @@ ByteCounter ShowOn(ProgressBar& bar, std::string_view label, uint64_t total_byte
   };
 }
 
-AddResult LoadFiles(Connection& cluster, AddOptions options, Inputs inputs, bool in_place,
-                    ProgressBar& bar) {
+uint64_t FileBytes(const Inputs& inputs) {
+  uint64_t bytes = 0;
+  for (const pb::InputFile& file : inputs.files) bytes += file.size();
+  return bytes;
+}
+
+void CheckBeforeLoad(const Inputs& inputs) {
   RequireShortHeader(inputs);
   CheckShardsAmong(inputs.files, MemoryAllowed(), CoresAllowed());
+}
+
+Task<AddResult> LoadFiles(ApiClient& api, AddOptions options, Inputs inputs, bool in_place) {
   if (in_place || options.cache) MakeAbsolute(inputs);
-  uint64_t total_bytes = 0;
-  for (const pb::InputFile& file : inputs.files) total_bytes += file.size();
-  options.on_progress = [&](uint64_t done) { bar.ShowBytes("loading", done, total_bytes); };
-  return cluster.Run(AddFiles(cluster.api(), options, std::move(inputs), in_place));
+  return AddFiles(api, std::move(options), std::move(inputs), in_place);
 }
 
 bool HasEnded(const Json& job) { return job["state"] != "queued" && job["state"] != "running"; }
@@ -124,11 +131,15 @@ Task<Json> WaitForJob(ApiClient& api, std::string id, bool all_copies, ProgressB
   const HttpRequest request{.method = "GET",
                             .path = "/v1/jobs/" + PercentEncode(id),
                             .query = {{"wait", "1"}, {"all_copies", all_copies ? "1" : "0"}}};
-  for (;;) {
+  for (Instant next_word = api.host().Now() + kDelayWorthTelling;;) {
     const Json job = co_await api.SendForJson(request, kWaitTimeout);
     if (HasEnded(job) && !(all_copies && LacksCopies(job))) co_return job;
     std::string label = TextAt(job, "phase");
     if (job.contains("waiting_for")) label = "waiting for " + TextAt(job, "waiting_for");
+    if (job.contains("waiting_for") && !bar.is_shown() && api.host().Now() >= next_word) {
+      bar.Say(fmt::format("Job {} is {}", id, Printable(label)));
+      next_word = api.host().Now() + kReminderPeriod;
+    }
     if (HasEnded(job)) label += ", waiting for spare copies";
     bar.ShowFraction(Printable(label), job.value("progress", 0.0));
   }

@@ -18,13 +18,18 @@ namespace eshuf {
 
 ByteCounter ShowOn(ProgressBar& bar, std::string_view label, uint64_t total_bytes);
 
-// As AddFiles, for inputs as they were listed.
-AddResult LoadFiles(Connection& cluster, AddOptions options, Inputs inputs, bool in_place,
-                    ProgressBar& bar);
+uint64_t FileBytes(const Inputs& inputs);
+
+// Throws if the inputs are of no use to a cluster. It blocks, and may read them all.
+void CheckBeforeLoad(const Inputs& inputs);
+
+// As AddFiles, for inputs as they were listed and checked.
+Task<AddResult> LoadFiles(ApiClient& api, AddOptions options, Inputs inputs, bool in_place);
 
 // Jobs are as the HTTP API describes them.
 bool HasEnded(const nlohmann::json& job);
 void CheckNotAborted(const nlohmann::json& job);  // Throws kConflict with the cause.
+// It says what the job waits for, also where there is no terminal.
 Task<nlohmann::json> WaitForJob(ApiClient& api, std::string id, bool all_copies, ProgressBar& bar);
 
 // What the workers call a folder or URL that was given here.

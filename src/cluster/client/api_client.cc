@@ -106,6 +106,7 @@ bool ApiClient::Accept(const HttpResponse& response, size_t asked, Patience* rea
 
 Task<HttpResponse> ApiClient::Repeat(HttpRequest request, Duration timeout, Patience* reader) {
   const Duration retry_for = reader != nullptr ? 0s : options_.retry_for;
+  request.headers.insert(headers_.begin(), headers_.end());
   request.headers["authorization"] = "Bearer " + options_.token;
   request.headers[kProtocolHeader] = std::to_string(kProtocolVersion);
   const Instant began = host_->Now();

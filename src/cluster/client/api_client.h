@@ -47,6 +47,9 @@ class ApiClient {
   // Whether the cluster has ever answered, or been silent. If not, it is down or misnamed.
   [[nodiscard]] bool reached() const { return reached_; }
 
+  // For all later requests.
+  void set_header(const std::string& name, const std::string& value) { headers_[name] = value; }
+
   // See ApiOptions::on_delay.
   void TellOfDelay(std::string_view why) const {
     if (options_.on_delay) options_.on_delay(why);
@@ -72,6 +75,7 @@ class ApiClient {
   Host* host_;
   ApiOptions options_;
   HttpClient http_;
+  HttpHeaders headers_;
   size_t favourite_;
   bool reached_ = false;
   std::optional<Instant> favourite_heard_;

@@ -125,6 +125,7 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Disk& disk, Listener& rpc_lis
              [&](const ApiCall& call) { return Readiness(coordinator, presence, call); });
   AddStatusPage(router);
   AddDatasetRoutes(coordinator);
+  AddLeaseRoutes(coordinator);
   AddSharingRoutes(coordinator);
   AddTeamRoutes(coordinator);
   AddConfirmationRoute(coordinator);

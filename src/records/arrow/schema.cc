@@ -296,7 +296,14 @@ pb::ParquetSchema ReadParquetSchema(const pb::InputFile& file,
                                     FooterFindings* findings) {
   ParquetFile opened(file);
   try {
-    if (findings != nullptr) findings->last_joint = opened.FindLastJoint();
+    if (findings != nullptr) {
+      findings->last_joint = opened.FindLastJoint();
+      const parquet::FileMetaData& footer = *opened.footer().metadata;
+      if (footer.num_row_groups() > 0 && footer.num_columns() > 0) {
+        findings->is_zstd =
+            footer.RowGroup(0)->ColumnChunk(0)->compression() == parquet::Compression::ZSTD;
+      }
+    }
     const FileSchema own(opened.footer().metadata);
     pb::ParquetSchema schema = SchemaOf(opened, own, folder_keys, columns);
     if (findings != nullptr && columns.empty() && !schema.no_rows())

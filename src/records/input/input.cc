@@ -52,6 +52,9 @@ Inputs ListFiles(std::span<const std::string> paths, const ListingOptions& optio
     found += listing.found;
     path_bytes += listing.path_bytes;
     if (list_bytes() > options.bytes_max) continue;
+    // An input that has no other files is the output itself, which the command goes on to refuse.
+    if (options.is_output && !std::ranges::all_of(listing.files, std::ref(options.is_output)))
+      std::erase_if(listing.files, std::ref(options.is_output));
     const size_t first = inputs.files.size();
     AddFiles(paths[index], std::move(listing), paths.size() == 1, inputs);
     for (pb::InputFile& file : std::span(inputs.files).subspan(first)) file.set_source(index);

@@ -49,6 +49,9 @@ struct ListingOptions {
   // Is told of all files, and of the memory for their manifests, before each is read. It may throw.
   std::function<void(std::span<const pb::InputFile>, uint64_t bytes)> admit_manifests =
       [](auto /*files*/, auto /*bytes*/) {};
+
+  // Tells the files that an earlier run of this command has written, which are no input.
+  std::function<bool(const pb::InputFile&)> is_output{};
 };
 
 // Expands folders and globs, and settles the format. `format_name` is --format, or empty.

@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -31,6 +32,7 @@ void RequireArrow();
 struct FooterFindings {
   uint64_t last_joint = 0;    // If several files were joined into this one, where the last begins.
   std::string absent_column;  // Its writer's metadata lists it, but neither file nor folder has it.
+  std::optional<bool> is_zstd{};  // Of its first column. No value if it has no row group.
 };
 
 // Each of `folder_keys` that the file lacks becomes a column. If there are `columns`, only those

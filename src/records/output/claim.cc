@@ -1,6 +1,7 @@
 #include "records/output/claim.h"
 
 #include "records/format/manifest.h"
+#include "records/input/own_output.h"
 #include "records/output/shard_index.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/error.h"
@@ -72,7 +73,10 @@ bool Claim::CommitShard(const pb::WrittenShard& shard, FileWriter& file) const {
   Require();
   if (shard.lone_cr()) NoteLoneCr(folder);
   WriteNote(shard);
-  return file.CommitUnlessTaken();
+  if (file.CommitUnlessTaken()) return true;
+  // Whoever has finished the folder has not seen this note, and may be the last to look.
+  if (!Holds() && FindManifest(folder)) RemoveNotes(shard.shard());
+  return false;
 }
 
 void NoteLoneCr(const std::string& folder) {

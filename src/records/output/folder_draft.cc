@@ -126,6 +126,12 @@ FolderDraft::~FolderDraft() {
   Discard();
 }
 
+bool FolderDraft::IsBegunBeside(const std::string& path) {
+  if (access(path.c_str(), F_OK) == 0 || errno != ENOENT) return false;
+  const std::string prefix = PrefixBeside(Resolve(path));
+  return access(posix::ParentOf(prefix).c_str(), R_OK | W_OK) == 0 && !DraftsNamed(prefix).empty();
+}
+
 void FolderDraft::Begin() {
   for (auto above = posix::ParentOf(path_); !posix::Status(above); above = posix::ParentOf(above)) {
     parents_made_.push_back(above);

@@ -26,6 +26,9 @@ class FolderDraft {
   FolderDraft& operator=(const FolderDraft&) = delete;
   ~FolderDraft();
 
+  // Whether `path` is missing, and a draft of it lies beside it.
+  [[nodiscard]] static bool IsBegunBeside(const std::string& path);
+
   [[nodiscard]] const std::string& folder() const { return draft_; }
 
   // Call it once the manifest is written. Throws kConflict if another writer was first.

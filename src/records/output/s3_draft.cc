@@ -1,20 +1,13 @@
 #include "records/output/s3_draft.h"
 
-#include <sys/utsname.h>
-#include <unistd.h>
-
 #include <algorithm>
-#include <cerrno>
 #include <chrono>
-#include <csignal>
 #include <exception>
-#include <filesystem>
-#include <fstream>
-#include <sstream>
 #include <thread>
 #include <utility>
 #include <vector>
 
+#include "records/files/process_mark.h"
 #include "records/files/storage.h"
 #include "records/format/manifest.h"
 #include "records/input/own_output.h"
@@ -40,34 +33,12 @@ Error Busy(const std::string& folder) {
           folder, kDraftName};
 }
 
-// Stands for the processes to which a process id means what it does to us: those of this host, boot
-// and PID namespace. Random if they cannot be told.
-std::string ProcessSpace() {
-  utsname host{};
-  uname(&host);
-  std::string boot;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
-  std::error_code error;
-  const std::string space = std::filesystem::read_symlink("/proc/self/ns/pid", error);
-  if (boot.empty() || error) return Hex(SecureRandomBytes(32));
-  return Hex(Sha256(fmt::format("{} {} {}", &host.nodename[0], boot, space)));
-}
-
-// Silence proves nothing: a paused writer could wake, and write its shards over ours.
-bool HasEnded(const std::string& signature) {
-  std::string token;
-  std::string space;
-  pid_t pid = 0;
-  std::istringstream(signature) >> token >> space >> pid;
-  return space == ProcessSpace() && pid > 0 && kill(pid, 0) != 0 && errno == ESRCH;
-}
-
 }  // namespace
 
 S3Draft::S3Draft(std::string folder)
     : folder_(std::move(folder)),
       token_(Hex(SecureRandomBytes(16))),
-      signature_(fmt::format("{} {} {}", token_, ProcessSpace(), getpid())),
+      signature_(MarkOfThisProcess(token_)),
       guard_([this] {
         mutex_.lock();  // For good: the process is about to end.
         if (claimed_ && !S3Connection::EndWrites()) {
@@ -100,7 +71,8 @@ void S3Draft::Claim() {
     const bool alone = IsOnlyBid(bid);
     // A winner makes its claim before it withdraws its bid, so this looks second.
     const std::optional<std::string> earlier = ReadFile(claim, kSignatureBytesMax);
-    if (earlier && !HasEnded(*earlier)) throw Busy(folder_);
+    // Silence proves nothing: a paused writer could wake, and write its shards over ours.
+    if (earlier && !HasProcessEnded(*earlier)) throw Busy(folder_);
     inherited_ = earlier.has_value();
     if (alone && !inherited_) CheckEmpty();  // So no claim ever lies beside shards of others.
     if (alone) WriteFile(claim, signature_);
@@ -125,7 +97,7 @@ bool S3Draft::IsOnlyBid(const std::string& bid) const {
   bool alone = true;
   for (const S3Object& other : bids) {
     if (other.location.key == key) continue;
-    if (HasEnded(ReadFile(other.location.Url(), kSignatureBytesMax).value_or(""))) {
+    if (HasProcessEnded(ReadFile(other.location.Url(), kSignatureBytesMax).value_or(""))) {
       DeleteObjects({other.location});
     } else {
       alone = false;

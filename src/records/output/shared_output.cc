@@ -23,6 +23,7 @@ namespace eshuf {
 namespace {
 
 constexpr int kTriesMax = 10;
+constexpr std::string_view kCompressionNote = "compression";
 
 // At 15 ms a request, more would pass the 5,500 reads a second that S3 allows a prefix.
 size_t ShardsAtOnce(const std::string& folder) { return IsS3Url(folder) ? 64 : 1; }
@@ -50,6 +51,45 @@ Manifest WithStoredNames(const pb::OutputPlan& plan, Manifest manifest) {
   return manifest;
 }
 
+// Another writer may have just removed the file.
+bool IsOfUnreadableShard(const Error& error) {
+  const ErrorKind kind = error.kind();
+  return kind == ErrorKind::kInvalid || kind == ErrorKind::kCorrupt || kind == ErrorKind::kNotFound;
+}
+
+Error OtherCompression(const std::string& folder, bool zstd) {
+  return Occupied(folder, zstd ? "Parquet without --compress" : "Parquet with --compress zstd");
+}
+
+// Neither names nor manifest tell Parquet's compression, so the first shard with rows does.
+void RequireShardsCompressed(const std::string& folder, const Manifest& manifest, bool zstd) {
+  const std::vector<std::string> names = NamesIn(folder);
+  for (const ShardEntry& shard : manifest.shards) {
+    if (shard.records == 0 || !std::ranges::binary_search(names, shard.name)) continue;
+    FooterFindings footer;
+    try {
+      if (const auto file = StorageFor(folder).Stat(JoinPath(folder, shard.name)))
+        ReadParquetSchema(*file, {}, {}, &footer);
+    } catch (const Error& error) {
+      if (!IsOfUnreadableShard(error)) throw;
+    }
+    if (footer.is_zstd == zstd) return;
+    if (footer.is_zstd) throw OtherCompression(folder, zstd);
+  }
+}
+
+// Of the writers that begin at once, before any shard is there, the first decides.
+void AgreeOnCompression(const Claim& claim, bool zstd) {
+  const std::string path = JoinPath(claim.NotesFolder(), kCompressionNote);
+  const std::string own = zstd ? "zstd" : "snappy";
+  if (!ReadFile(path)) {
+    const std::unique_ptr<FileWriter> note = StorageFor(path).Create(path);
+    note->Append(own);
+    note->CommitUnlessTaken();
+  }
+  if (ReadFile(path).value_or(own) != own) throw OtherCompression(claim.folder, zstd);
+}
+
 // By the first shard that can be read.
 bool HasSchemaOf(const std::string& folder, const pb::Format& format, const Manifest& manifest) {
   for (const ShardEntry& shard : manifest.shards) {
@@ -63,11 +103,7 @@ bool HasSchemaOf(const std::string& folder, const pb::Format& format, const Mani
       found.set_header(ParquetHeaderOf(schema));
       return OutputId(found, manifest) == OutputId(format, manifest);
     } catch (const Error& error) {
-      const ErrorKind kind = error.kind();  // Another writer may have just removed it.
-      if (kind != ErrorKind::kInvalid && kind != ErrorKind::kCorrupt &&
-          kind != ErrorKind::kNotFound) {
-        throw;
-      }
+      if (!IsOfUnreadableShard(error)) throw;
     }
   }
   return false;
@@ -168,7 +204,8 @@ void SharedOutput::ClaimEmptyFolder() const {
     for (const std::string& name : NamesIn(folder())) {
       if (name.starts_with(kDraftName)) throw Occupied(folder(), name);
     }
-    static_cast<void>(IsFinished());
+    // Its finisher has not seen this claim, and this attempt may be stopped before it finishes too.
+    if (IsFinished()) StorageFor(folder()).Remove(claim_.Path());
   });
 }
 
@@ -240,6 +277,10 @@ std::vector<SharedOutput::Known> SharedOutput::Survey() const {
 std::vector<uint64_t> SharedOutput::Look() {
   if (!has_looked_ && !IsFinished()) ClaimEmptyFolder();
   RequireNoOtherShards(folder(), manifest_);
+  if (!has_looked_ && IsParquet(plan_.format())) {
+    RequireShardsCompressed(folder(), manifest_, plan_.zstd());
+    if (!IsFinished()) AgreeOnCompression(claim_, plan_.zstd());
+  }
   has_looked_ = true;
   const std::vector<std::string> names = NamesIn(folder());
   std::vector<uint64_t> stamps(plan_.shards());

@@ -29,11 +29,14 @@ Task<DiskCapacity> FetchDiskCapacity(ApiClient& api) {
   co_return disks;
 }
 
+bool IsNamedAsCompressed(const pb::InputFile& file) {
+  return !boost::iends_with(file.path(), DecodedName(file.path()));
+}
+
 uint64_t RecordBytesLikelyMax(const Inputs& inputs) {
   uint64_t bytes = 0;
   for (const pb::InputFile& file : inputs.files) {
-    const bool expands =
-        IsParquet(inputs.format) || !boost::iends_with(file.path(), DecodedName(file.path()));
+    const bool expands = IsParquet(inputs.format) || IsNamedAsCompressed(file);
     bytes += file.size() * (expands ? kExpansionLikelyMax : 1);
   }
   return bytes;

@@ -19,6 +19,8 @@ struct DiskCapacity {
 
 Task<DiskCapacity> FetchDiskCapacity(ApiClient& api);
 
+bool IsNamedAsCompressed(const pb::InputFile& file);
+
 // What the records of these files are unlikely to exceed, once they are decompressed.
 uint64_t RecordBytesLikelyMax(const Inputs& inputs);
 

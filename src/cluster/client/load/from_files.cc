@@ -194,6 +194,12 @@ class FileLoader : public UnitLoader {
     LoadedUnit& unit = part_->units[number];
     Result<> read = co_await Try(HaveRead(number));
     if (read.ok() && !IsInS3(source_.unit(number))) read = co_await Try(RequireOwnRecords(number));
+    if (read.Is(ErrorKind::kInvalid) && !IsInS3(source_.unit(number)) &&
+        (co_await Try(DigestHere(number))).ok()) {
+      read = Result<>(Error(ErrorKind::kNotFound,
+                            "the workers cannot read the input, which is sound on this machine: {}",
+                            read.error().what()));
+    }
     unit.by_worker = read.ok();
     if (cache_ && read.Is(ErrorKind::kNotFound)) {
       throw Error(ErrorKind::kInvalid, "--cache is refused, since {}", read.error().what());

@@ -6,6 +6,8 @@
 #include <string>
 
 #include "cluster/coordinator/catalog/answers.h"
+#include "cluster/coordinator/catalog/leases.h"
+#include "cluster/protocol/leases.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
 
@@ -38,6 +40,12 @@ Task<> ChangeGate::Admit(ApiCall& call) {
   // Writes are refused anyway, but an answer must not rest on half of the catalog either.
   const auto check = [&] { return RequireNoRestore(catalog.meta); };
   co_await restore_checks_.Get(HashOfRequest(call), check);
+  if (const std::string held(HeaderOf(call.request.headers, kLeaseHeader)); !held.empty()) {
+    const size_t space = held.find(' ');
+    const LeaseName lease{call.caller.team.name(), held.substr(0, space)};
+    const auto fence = co_await LeaseFence(catalog.meta, lease, held.substr(space + 1));
+    call.caller.fence.conditions.push_back(fence);
+  }
   const std::string attempt(HeaderOf(call.request.headers, "eshuf-attempt"));
   if (attempt.empty() || call.caller.read_only) co_return;
   const MetaTransaction::Condition latest =

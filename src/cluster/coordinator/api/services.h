@@ -28,6 +28,7 @@ Task<> ResolveAsTheUpgradeDid(CoordinatorContext& coordinator, std::string& team
 
 void AddStatusPage(Router& router);
 void AddDatasetRoutes(CoordinatorContext& coordinator);
+void AddLeaseRoutes(CoordinatorContext& coordinator);
 void AddSharingRoutes(CoordinatorContext& coordinator);
 void AddTeamRoutes(CoordinatorContext& coordinator);
 void AddConfirmationRoute(CoordinatorContext& coordinator);

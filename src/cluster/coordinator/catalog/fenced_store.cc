@@ -34,12 +34,13 @@ Error FencedStore::Suspended() {
 Task<std::optional<int64_t>> FencedStore::Commit(MetaTransaction transaction) {
   if (suspended_) throw Suspended();
   std::vector<MetaTransaction::Condition> attempts;
-  std::vector<MetaTransaction::Condition> tokens;
+  std::vector<MetaTransaction::Condition> rights;  // By a token or a lease.
   for (const MetaTransaction::Condition& condition : transaction.conditions) {
-    if (condition.key.starts_with(keys::kTokens)) tokens.push_back(condition);
+    if (condition.key.starts_with(keys::kTokens) || condition.key.starts_with(keys::kLeaseHolders))
+      rights.push_back(condition);
     if (condition.key.starts_with(keys::kAttempts)) attempts.push_back(condition);
   }
-  const bool has_own_conditions = transaction.conditions.size() > attempts.size() + tokens.size();
+  const bool has_own_conditions = transaction.conditions.size() > attempts.size() + rights.size();
   const bool is_shut =
       std::ranges::any_of(transaction.puts, IsShutByRestore, &MetaTransaction::Put::key) ||
       std::ranges::any_of(transaction.deletes, IsShutByRestore);
@@ -56,10 +57,11 @@ Task<std::optional<int64_t>> FencedStore::Commit(MetaTransaction transaction) {
   RequestAttempts recorded(*store_);
   for (const MetaTransaction::Condition& attempt : attempts)
     co_await recorded.RequireLatest(attempt);
-  for (const MetaTransaction::Condition& token : tokens) {
-    if ((co_await store_->Get(token.key)).value_or(MetaEntry()).revision == token.revision)
+  for (const MetaTransaction::Condition& right : rights) {
+    if ((co_await store_->Get(right.key)).value_or(MetaEntry()).revision == right.revision)
       continue;
-    throw Error(ErrorKind::kUnavailable, "a token was revoked or changed during the request");
+    throw Error(ErrorKind::kUnavailable, "a {} was revoked or changed during the request",
+                right.key.starts_with(keys::kTokens) ? "token" : "lease");
   }
   if (!has_own_conditions) throw Restoring();
   if (is_shut) co_await RequireNoRestore(*store_);

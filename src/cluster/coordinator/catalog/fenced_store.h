@@ -29,8 +29,8 @@ class FencedStore final : public MetaStore {
   [[nodiscard]] uint64_t changes() const { return changes_; }
 
   // Also throws as RequireNoRestore does, and as RequestAttempts::RequireLatest does if one of the
-  // conditions is an attempt's, and kUnavailable if one on a token fails. So callers that try again
-  // after a conflict do not go on for ever.
+  // conditions is an attempt's, and kUnavailable if one on a token or a lease's holder fails. So
+  // callers that try again after a conflict do not go on for ever.
   Task<std::optional<int64_t>> Commit(MetaTransaction transaction) override;
 
   Task<std::optional<MetaEntry>> Get(std::string key) override {

@@ -158,6 +158,10 @@ inline constexpr std::string_view kDueSeries = "due-series/";
 inline constexpr std::string_view kAttempts = "attempt/";
 // Empty, and written whenever a team's roots are set.
 inline constexpr std::string_view kRootsSet = "roots-set";
+// TEAM/NAME: who has that lease, or empty. See leases.h.
+inline constexpr std::string_view kLeaseHolders = "lease/holder/";
+// TEAM/NAME: "brief" or empty, and written at each renewal.
+inline constexpr std::string_view kLeaseSigns = "lease/sign/";
 
 // These keys are defined beside the code that uses them:
 // - catalog/slot/TEAM/NUMBER: from format 3, the id of the job that last took this one of the 1,000

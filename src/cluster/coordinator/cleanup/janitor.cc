@@ -10,6 +10,7 @@
 #include "cluster/coordinator/catalog/drain_marks.h"
 #include "cluster/coordinator/catalog/due_series.h"
 #include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/catalog/leases.h"
 #include "cluster/coordinator/cleanup/chores.h"
 #include "cluster/coordinator/cleanup/uploads.h"
 #include "cluster/coordinator/cleanup/withdrawn_jobs.h"
@@ -18,6 +19,7 @@
 #include "cluster/coordinator/restore/generations.h"
 #include "cluster/coordinator/restore/removed_jobs.h"
 #include "cluster/protocol/ids.h"
+#include "cluster/protocol/leases.h"
 #include "cluster/protocol/load_timing.h"
 
 namespace eshuf {
@@ -73,6 +75,8 @@ class Janitor {
     chores.Spawn(Every(kHistoryKept / 3, &Janitor::TrimEvents));
     chores.Spawn(Every(kHistoryKept, &Janitor::TrimAttempts));
     chores.Spawn(Every(kHistoryKept, &Janitor::Compact));
+    co_await host_->Sleep(kBriefLeaseLife / 2);  // No lease can be idle before that.
+    chores.Spawn(Every(kBriefLeaseLife / 2, &Janitor::ExpireIdleLeases));
     co_await chores.Join();
   }
 
@@ -194,6 +198,41 @@ class Janitor {
     co_return !co_await datasets.Part(load.upload, load.part);
   }
 
+  Task<> ExpireIdleLeases() {
+    const std::vector<ListedLease> all = co_await ListLeases(catalog_->meta);
+    leases_.BeginLook();
+    std::vector<ListedLease> idle;
+    for (const ListedLease& listed : all) {
+      const Duration life = listed.brief ? kBriefLeaseLife : kShuffleLeaseLife;
+      if (leases_.IsIdle(listed.unchanged.key, listed.unchanged.revision, host_->Now(), life))
+        idle.push_back(listed);
+    }
+    for (const ListedLease& listed : idle) {
+      if (!co_await IsClosed(catalog_->meta, listed.lease.team)) co_await RemoveLeased(listed);
+    }
+  }
+
+  // What has changed meanwhile is left to the next look.
+  Task<> RemoveLeased(const ListedLease& listed) {
+    const LeaseName& lease = listed.lease;
+    const Actor by{.fence = {.conditions = {listed.unchanged}}};
+    for (const StoredJob& job : co_await catalog_->jobs.List(lease.team)) {
+      if (!job->run().starts_with(lease.prefix())) continue;
+      if (!co_await catalog_->jobs.Remove(job, by, "expired")) co_return;
+      co_await TellOfRemoval(*coordinator_, JobId(job->id()));
+    }
+    const MetaListing names = co_await List(keys::Of(keys::kNames, lease.team, lease.prefix()));
+    for (const MetaEntry& name : names.entries) {
+      const StoredDataset dataset = co_await catalog_->datasets.Get(OwnerId(StoredId(name.value)));
+      const Event event = DatasetEvent(by, dataset.record, "removed", "expired");
+      if (dataset->state() == pb::DatasetRecord::REMOVED ||
+          !co_await catalog_->datasets.Remove(dataset, catalog_->events.Note(event))) {
+        co_return;
+      }
+    }
+    co_await DeleteLease(catalog_->meta, listed);
+  }
+
   // A restore cannot look up the marks of a worker that is off, and that its backup does not list.
   Task<> RepeatDrainsOfLateWorkers() {
     std::map<WorkerId, DrainSubject> late;
@@ -239,6 +278,7 @@ class Janitor {
   size_t withdrawals_followed_ = 0;
   IdleWatch uploads_;
   IdleWatch loads_;
+  IdleWatch leases_;
   RemovedJobs removed_jobs_;
   std::set<WorkerId> drains_repeated_;
 };
