@@ -297,6 +297,7 @@ class ClusterShuffle {
       total_bytes += FileBytes(source.inputs);
     }
     std::vector<Source*> twins;
+    twins.reserve(sources_.size());
     for (const Source& source : sources_) twins.push_back(firsts[source.identity + source.dataset]);
     const ByteCounter progress = ShowOn(*bar_, "loading", total_bytes);
     Semaphore line(1);
