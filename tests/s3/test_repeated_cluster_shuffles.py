@@ -91,13 +91,15 @@ def test_a_dry_run_removes_what_a_stopped_one_has_loaded(s3_cluster, proxy, buck
 
     dry_run = *mixture(bucket), "--dry-run"
     with (
-        held_request(proxy, lambda request: "b/b.txt" in request.path and datasets()) as arrived,
+        held_request(
+            proxy, lambda request: "b/b.txt" in request.path and holdings(s3_cluster)
+        ) as arrived,
         s3_cluster.start(*dry_run) as first,
     ):
-        wait_until(arrived.is_set, "it has loaded the first input")
+        wait_until(lambda: arrived.is_set() and datasets(), "it has loaded the first input")
         first.kill()
     s3_cluster.run(*dry_run)
-    assert not datasets()
+    assert not holdings(s3_cluster)
 
 
 def test_a_shuffle_of_a_pipe_goes_on_with_the_seed_that_it_drew(
