@@ -182,6 +182,11 @@ def test_folders_of_plain_text_are_read_with_a_note_on_their_names(table, shuffl
     assert "`label`" in result["header_notes"][0]
 
 
+@pytest.mark.parametrize(("file", "first"), [("train_data.txt", b"Hi."), ("a.txt", b"{{Infobox}}")])
+def test_prose_in_partitions_is_not_refused_as_a_table(table, shuffle, file, first):
+    assert shuffle(table(both_labels(file, first + b"\nWell, yes, no.\n")))["records"] == 4
+
+
 def test_one_partition_is_read_with_a_note_on_its_column(table, shuffle):
     result = shuffle(table(both_labels("a.jsonl", JSON)) / "label=pos")
     assert result["records"] == 2

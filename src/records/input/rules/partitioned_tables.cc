@@ -37,10 +37,23 @@ bool MayHoldTable(const pb::Format& format) {
 }
 
 // Hive, Athena and Hadoop give a table's text no extension. Spark's is `part-N.txt`, and Impala's
-// `ID_data.N.txt`.
+// `ID_NUMBER_data.N.txt`.
 bool IsNamedLikeTable(std::string_view path) {
+  constexpr std::string_view kOfImpala = "_data.";
   const std::string_view name = LastComponent(path);
-  return ExtensionOf(path).empty() || name.starts_with("part-") || boost::contains(name, "_data.");
+  const size_t at = name.find(kOfImpala);
+  const auto is_digit = [&](size_t index) {
+    return index < name.size() && name[index] >= '0' && name[index] <= '9';
+  };
+  return ExtensionOf(path).empty() || name.starts_with("part-") ||
+         (at != std::string::npos && is_digit(at - 1) && is_digit(at + kOfImpala.size()));
+}
+
+// Wiki markup and templates begin with a brace too.
+bool BeginsJsonObject(std::string_view line) {
+  const size_t next = line.find_first_not_of(kBlanks, 1);
+  return line.starts_with('{') &&
+         (next == std::string::npos || line[next] == '"' || line[next] == '}');
 }
 
 std::string SampleOf(pb::InputFile file) {
@@ -56,7 +69,7 @@ bool HasFields(std::string_view sample) {
   boost::split(lines, sample, boost::is_any_of("\r\n"));
   std::erase(lines, "");
   if (lines.empty()) return false;
-  if (boost::contains(lines.front(), "\x01") || lines.front().starts_with('{')) return true;
+  if (boost::contains(lines.front(), "\x01") || BeginsJsonObject(lines.front())) return true;
   return std::ranges::any_of(std::string_view("\t,;|"), [&](char separator) {
     const auto in_first = std::ranges::count(lines.front(), separator);
     return lines.size() > 1 && in_first > 0 &&
