@@ -304,3 +304,14 @@ def test_a_changed_run_and_its_recipe(cluster, name, tmp_path):
     assert (
         files_of(tmp_path / "got") == files_of(tmp_path / "alone") == files_of(tmp_path / "again")
     )
+
+
+def test_the_same_columns_of_a_wider_table_are_the_same_records(cluster, name, tmp_path):
+    table = pa.table({"id": range(1000), "text": [f"t{number}" for number in range(1000)]})
+    write(tmp_path / "old.parquet", table)
+    write(tmp_path / "new.parquet", table.append_column("score", table["id"]))
+    write(tmp_path / "noted.parquet", table.replace_schema_metadata({"by": "us"}))
+    add = ["dataset", "add", name, "--columns=id,text"]
+    cluster.run(*add, tmp_path / "old.parquet")
+    cluster.run(*add, tmp_path / "new.parquet")
+    assert "already exists" in cluster.fail(*add, tmp_path / "noted.parquet")

@@ -237,6 +237,13 @@ std::string HeaderReadBack(const pb::Format& format) {
   return records->MakeCutter(shard)->ReadPreamble(records->ShardHeader(0), true).value().header;
 }
 
+// The rest of a header only spells these out, and does so otherwise if columns were left out.
+std::string ColumnsAndNotes(const pb::Format& parquet) {
+  pb::ParquetSchema schema = ParseParquetHeader(parquet.header());
+  if (!schema.old_rows()) schema.clear_files();
+  return schema.SerializeAsString();
+}
+
 std::optional<std::string> CommonName(const pb::Format& one, const pb::Format& other) {
   if (one.name() == other.name() || FitsDialect(other, one.name())) return one.name();
   if (FitsDialect(one, other.name())) return other.name();
@@ -324,9 +331,10 @@ pb::Format JoinFormats(const pb::Format& first, const pb::Format& second) {
 
 bool AreSameFormat(const pb::Format& one, const pb::Format& other) {
   if (!CommonName(one, other) || one.new_keys() != other.new_keys()) return false;
-  return one.header() == other.header() ||
-         (IsParquet(one) &&
-          ParquetHeaderIdentity(one.header()) == ParquetHeaderIdentity(other.header()));
+  if (one.header() == other.header()) return true;
+  return IsParquet(one) &&
+         (ParquetHeaderIdentity(one.header()) == ParquetHeaderIdentity(other.header()) ||
+          ColumnsAndNotes(one) == ColumnsAndNotes(other));
 }
 
 void CheckFormat(const pb::Format& format) {
