@@ -1,6 +1,7 @@
 #include "records/files/posix_files.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -11,6 +12,7 @@
 #include <system_error>
 #include <thread>
 
+#include "records/s3/read_monitor.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
 #include "runtime/base/error.h"
@@ -98,8 +100,12 @@ OpenFile OpenFile::StandardInput() {
 }
 
 size_t OpenFile::Read(std::span<char> bytes) const {
-  return Repeat(name_, bytes.size(),
-                [&](size_t done) { return read(value_, &bytes[done], bytes.size() - done); });
+  return Repeat(name_, bytes.size(), [&](size_t done) {
+    // A pipe may stay idle for ever, so whoever follows this thread must be able to end the wait.
+    pollfd input{.fd = value_, .events = POLLIN};
+    while (ReadMonitor::IsListening() && poll(&input, 1, kFastPoll / 1ms) == 0) ReadMonitor::Tell();
+    return read(value_, &bytes[done], bytes.size() - done);
+  });
 }
 
 size_t OpenFile::ReadAt(uint64_t offset, std::span<char> bytes) const {

@@ -1,5 +1,6 @@
 // The client reads units on all its cores, and sends their blocks while it reads on.
 #include <algorithm>
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <set>
@@ -11,6 +12,7 @@
 #include "cluster/protocol/digests.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_blocks.h"
+#include "records/s3/read_monitor.h"
 #include "runtime/base/memory.h"
 #include "runtime/net/transfer_window.h"
 
@@ -76,6 +78,9 @@ class Pass {
         window_(WindowSize(kBlocksMin, std::min(pool_blocks_ + readers_, kBlocksMax),
                            part.session.request().parts() > 1 ? kSharedQueueing : kQueueing)),
         tasks_(*host_) {}
+  Pass(const Pass&) = delete;
+  Pass& operator=(const Pass&) = delete;
+  ~Pass() { has_ended_ = true; }  // Cancelling the tasks waits for their reads.
 
   Task<> Run() {
     for (size_t left = readers_; left > 0; --left) tasks_.Spawn(ReadUnits());
@@ -116,6 +121,9 @@ class Pass {
       pb::SampleKeys keys;
       const bool is_coded = part_->dictionary.get() != nullptr;
       co_await host_->Offload([&] {
+        const ReadMonitor monitor([this](Duration /*held_up*/) {
+          if (has_ended_) throw Error(ErrorKind::kUnavailable, "the load has ended");
+        });
         if (!reader) reader = source_->Open(number, limits, buffer);
         batch = reader->Next();
         if (!batch) return;
@@ -205,6 +213,7 @@ class Pass {
   Semaphore coding_{host_->cores()};
   Semaphore long_windows_{kLongWindowsAtOnce};
   std::set<std::pair<size_t, int>> started_;  // Blocks, since a unit may be begun twice.
+  std::atomic<bool> has_ended_ = false;
   TaskGroup tasks_;
 };
 

@@ -1,11 +1,9 @@
-"""A load waits for its standard input even after it has been refused."""
+"""A load whose standard input is idle."""
 
 import fcntl
 import random
 import subprocess
 import termios
-
-from open_bugs import open_bug, the_bug, within
 
 from harness import Team, wait_until
 
@@ -16,7 +14,6 @@ def send_and_await_reading(pipe, data):
     wait_until(lambda: not any(fcntl.ioctl(pipe, termios.FIONREAD, bytes(4))), "the pipe is empty")
 
 
-@open_bug("a read of a pipe cannot be cancelled, and the load waits for it to return")
 def test_a_refused_load_ends_while_its_pipe_is_idle(start_cluster):
     cluster = start_cluster(workers=1, coordinators=1)
     team = Team(cluster, "a", cluster.json("team", "add", "a", "--max-stored=1GB")["token"])
@@ -32,7 +29,5 @@ def test_a_refused_load_ends_while_its_pipe_is_idle(start_cluster):
         send_and_await_reading(load.stdin, b"x")
         cluster.run("team", "set", "a", "--max-stored=10MB")
         # It is renewed every 2 s, and the first renewal is refused.
-        has_ended = within(10, lambda: load.poll() is not None)
+        wait_until(lambda: load.poll() is not None, "the load ends")
         assert b"quota" in load.communicate()[1]
-    with the_bug():
-        assert has_ended
