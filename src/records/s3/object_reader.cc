@@ -13,6 +13,12 @@ constexpr uint64_t kStartBytes = 64 * kKiB;
 // So many bytes take about as long as a request for them, so they are asked for with the start.
 constexpr uint64_t kSmallObjectBytes = kMiB;
 
+// A download that is slower than this for so long is asked for again, since another connection may
+// reach a better server. The time doubles while that does not help, as on a slow link.
+constexpr double kBytesPerSecondMin = 1e6;
+constexpr Duration kTrickleMax = 10s;
+constexpr int kTrickleDoublingsMax = 6;
+
 Error Changed(const S3Object& object) {
   return {ErrorKind::kInvalid, "the object has changed since it was listed with the ETag {}",
           object.etag};
@@ -54,10 +60,22 @@ Task<> ObjectReader::ReadSome(uint64_t offset, std::span<char> into, size_t& cou
   }
   std::optional<HttpDownload> download = std::exchange(download_, std::nullopt);
   CHECK(download.has_value());
+  const Instant asked = s3_->host().Now();
   count = co_await download->Read(into.first(std::min(into.size(), download_end_ - position_)));
   if (count == 0) throw Error(ErrorKind::kUnavailable, "the answer ended early");
   position_ += count;
-  download_.emplace(std::move(*download));
+  if (!Trickles(count, s3_->host().Now() - asked)) download_.emplace(std::move(*download));
+}
+
+bool ObjectReader::Trickles(size_t bytes, Duration waited) {
+  bytes_gained_ += bytes;
+  waited_ += waited;
+  if (waited_ < kTrickleMax * (1 << std::min(trickles_in_a_row_, kTrickleDoublingsMax)))
+    return false;
+  const double speed =
+      static_cast<double>(std::exchange(bytes_gained_, 0)) / Seconds(std::exchange(waited_, {}));
+  trickles_in_a_row_ = speed < kBytesPerSecondMin ? trickles_in_a_row_ + 1 : 0;
+  return trickles_in_a_row_ > 0;
 }
 
 Task<> ObjectReader::Request(uint64_t offset, uint64_t end) {

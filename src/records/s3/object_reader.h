@@ -12,8 +12,9 @@
 
 namespace eshuf {
 
-// Consecutive reads share one request, whose bytes go straight to the caller. If it breaks, another
-// goes on from there. Throws kInvalid if the object no longer has its size and ETag.
+// Consecutive reads share one request, whose bytes go straight to the caller. If it breaks or
+// trickles, another goes on from there. Throws kInvalid if the object no longer has its size and
+// ETag.
 class ObjectReader {
  public:
   explicit ObjectReader(S3Object object);
@@ -27,6 +28,7 @@ class ObjectReader {
  private:
   void Fetch(uint64_t offset, std::span<char> into);
   Task<> ReadSome(uint64_t offset, std::span<char> into, size_t& count);
+  bool Trickles(size_t bytes, Duration waited);
   Task<> Request(uint64_t offset, uint64_t end);
 
   S3Object object_;
@@ -37,6 +39,11 @@ class ObjectReader {
   uint64_t position_ = 0;  // Of the next byte of the download.
   uint64_t download_end_ = 0;
   bool accepts_gzip_ = false;  // Once an answer has not been the stored bytes.
+
+  // Since the speed was last judged. The time between the caller's reads does not count.
+  uint64_t bytes_gained_ = 0;
+  Duration waited_{};
+  int trickles_in_a_row_ = 0;
 };
 
 }  // namespace eshuf

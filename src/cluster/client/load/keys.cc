@@ -9,6 +9,8 @@
 namespace eshuf {
 namespace {
 
+constexpr uint64_t kKeptInMemoryBytesMax = 64 * kMiB;
+
 std::unique_ptr<KeyLedger> NewLedger() {
   return std::make_unique<KeyLedger>(TemporaryFolder(), 256 * kMiB);
 }
@@ -67,7 +69,24 @@ Task<> KeyChecker::StoreUnsent() {
   const std::string bytes = std::exchange(unsent_, "");
   pb::LoadedBlock& loaded = stored_.emplace_back();
   *loaded.mutable_block() = DescribeBytes(bytes, session_->request(), "keys");
+  Kept& kept = kept_.emplace_back(Kept{.offset = kept_bytes_});
+  kept_bytes_ += bytes.size();
+  if (kept_bytes_ <= kKeptInMemoryBytesMax) {
+    kept.bytes = bytes;
+  } else {
+    if (!scratch_) scratch_ = CreateTemporaryFile();
+    co_await session_->host().Offload([&] { scratch_->Write(kept.offset, bytes); });
+  }
   co_await sender_->Store(loaded, BlobBytes(bytes));
+}
+
+Task<> KeyChecker::StoreAgain(size_t index) {
+  std::string bytes = kept_[index].bytes;
+  if (bytes.empty()) {
+    bytes.resize(stored_[index].block().blob().size());
+    co_await session_->host().Offload([&] { scratch_->Read(kept_[index].offset, bytes); });
+  }
+  co_await sender_->Store(stored_[index], BlobBytes(bytes));
 }
 
 }  // namespace eshuf

@@ -8,6 +8,7 @@
 #include "cluster/client/load/sender.h"
 #include "records/input/key_ledger.h"
 #include "runtime/base/task.h"
+#include "runtime/io/disk.h"
 
 namespace eshuf {
 
@@ -25,6 +26,9 @@ class KeyChecker {
 
   std::deque<pb::LoadedBlock>& stored() { return stored_; }
 
+  // For one of those that has lost all its holders.
+  Task<> StoreAgain(size_t index);
+
  private:
   Task<> StoreUnsent();
 
@@ -33,6 +37,15 @@ class KeyChecker {
   std::unique_ptr<KeyLedger> ledger_;
   std::string unsent_;
   std::deque<pb::LoadedBlock> stored_;
+
+  // The bytes of each stored list: the first ones in memory, and the others in a scratch file.
+  struct Kept {
+    uint64_t offset = 0;
+    std::string bytes;
+  };
+  std::deque<Kept> kept_;
+  uint64_t kept_bytes_ = 0;
+  std::unique_ptr<File> scratch_;
 };
 
 }  // namespace eshuf

@@ -114,8 +114,11 @@ Task<> Rereplicator::RereplicateAll() {
                    [&](size_t unit) { return RereplicateUnit(unit, to_read_again); });
   co_await loader_->Load({to_read_again.begin(), to_read_again.end()});
   if (!part_->keys) co_return;
-  for (pb::LoadedBlock& keys : part_->keys->stored())
-    co_await Rereplicate(keys, /*repeatable=*/false);
+  for (size_t index = 0; index < part_->keys->stored().size(); ++index) {
+    pb::LoadedBlock& keys = part_->keys->stored()[index];
+    co_await Rereplicate(keys, /*repeatable=*/true);
+    if (keys.receipts().empty()) co_await part_->keys->StoreAgain(index);
+  }
 }
 
 void Rereplicator::NoteRefusal(const pb::SealReply& reply) {

@@ -1,22 +1,17 @@
-"""Open bugs of loads from a store."""
+"""Loads from a store that lose a worker, or meet a slow download."""
 
 import itertools
 import random
 import threading
 
-import pytest
 from cluster_shuffles import holdings
 from format_files import tar
-from open_bugs import open_bug, the_bug, within
 from s3_objects import lines
 from s3_server import KEYS, hold
 
 from harness import PATIENCE_S, wait_until
 
 
-@open_bug(
-    "a cache's lists of keys have one copy, and the load cannot make them again", strict=False
-)
 def test_a_load_of_tars_outlives_a_worker(start_cluster, proxy, bucket):
     def holder_of_first_keys():
         """The load sends a second list of keys only once the first is stored."""
@@ -45,15 +40,11 @@ def test_a_load_of_tars_outlives_a_worker(start_cluster, proxy, bucket):
         finally:
             lost.set()
         errors = load.communicate(timeout=PATIENCE_S)[1]
-    with the_bug():
-        assert load.returncode == 0, errors
+    assert load.returncode == 0, errors
+    assert cluster.json("submit", "tars", "--seed=1", "--wait")["records"] == 30_000
 
 
-@pytest.mark.large
-@open_bug("every byte renews the patience, and a unit that moves at all gets no second reader")
 def test_a_load_goes_round_a_download_that_trickles(s3_cluster, proxy, bucket):
-    """A download that stops altogether is begun again after 30 s."""
-
     def trickle_once(request, status, headers, body):
         if len(body) < 1_000_000 or not holdings(s3_cluster) or next(downloads) > 0:
             return status, headers, body
@@ -72,9 +63,9 @@ def test_a_load_goes_round_a_download_that_trickles(s3_cluster, proxy, bucket):
     with s3_cluster.start("dataset", "add", "a", bucket.url("in/")) as load:
         try:
             wait_until(trickles.is_set, "a download trickles")
-            has_loaded = within(60, lambda: load.poll() == 0)
+            errors = load.communicate(timeout=60)[1]
         finally:
             load.kill()
             ended.set()
-    with the_bug():
-        assert has_loaded
+    assert load.returncode == 0, errors
+    assert s3_cluster.json("dataset", "list")["datasets"][0]["records"] == 6000
