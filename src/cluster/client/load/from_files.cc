@@ -4,12 +4,14 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <memory>
 #include <utility>
 
 #include "cluster/client/load/dealer.h"
 #include "cluster/client/load/link_speeds.h"
 #include "cluster/client/load/sources.h"
+#include "cluster/client/load/spread_unit.h"
 #include "cluster/client/load/units.h"
 #include "cluster/protocol/coding.h"
 #include "cluster/protocol/digests.h"
@@ -233,6 +235,12 @@ class FileLoader : public UnitLoader {
       const bool answered = read.ok() || read.Is(ErrorKind::kNotFound);
       dealer_.Settle(*choice, answered ? Result<>(std::monostate()) : read);
       if (answered) co_return static_cast<void>(read.value());
+      // Each full disk that has taken some more of the unit begins the patience anew.
+      if (read.Is(ErrorKind::kExhausted) && part_->units[number].list.blocks_size() > 0 &&
+          std::cmp_greater(part_->units[number].list.blocks_size(),
+                           spread_[number].blocks_known())) {
+        setbacks = Setbacks(*session_);
+      }
       setbacks.Note(read.error(), choice->worker);
     }
   }
@@ -293,10 +301,16 @@ class FileLoader : public UnitLoader {
     request.set_keep(keep());
     const Dictionary* const dictionary = part_->dictionary.get();
     request.set_dictionary_bytes(dictionary != nullptr ? dictionary->bytes().size() : 0);
+    LoadedUnit& unit = part_->units[number];
+    const auto spread = spread_.find(number);
+    const bool is_spread = spread != spread_.end();
+    if (is_spread) {
+      const auto is_present = std::bind_front(&Placer::IsPresent, &session_->placer());
+      spread->second.Prepare(unit.list, is_present, request);
+    }
     RpcClient::Call call =
         co_await session_->rpc().Open(session_->placer().Address(worker).peer(), timeout);
     co_await call->Send(request, dictionary != nullptr ? View(dictionary->bytes()) : "");
-    LoadedUnit& unit = part_->units[number];
     unit.list.Clear();
     pb::UnitStep step;
     for (Instant moved = host.Now(); !step.last();) {
@@ -308,6 +322,7 @@ class FileLoader : public UnitLoader {
       if (read_bytes != before.file_bytes_read()) moved = host.Now();
       if (is_dealt && read_bytes > before.file_bytes_read())
         dealer_.NoteProgress(worker, read_bytes - before.file_bytes_read());
+      if (is_spread) spread->second.FillIn(unit.list.blocks_size(), *step.mutable_found());
       // At once, since a compressed file is one unit, however large.
       for (size_t index = unit.list.blocks_size(); const auto& found : step.found().blocks()) {
         if (request.keep() != pb::LoadUnit::STORED) break;
@@ -336,6 +351,7 @@ class FileLoader : public UnitLoader {
   bool cache_;
   FileSource source_;
   Dealer dealer_;
+  std::map<size_t, SpreadUnit> spread_;  // By the unit's number.
   std::unique_ptr<UnitLoader> here_;
   std::unique_ptr<Semaphore> copies_;
   Semaphore readers_here_{session_->host().cores()};

@@ -55,10 +55,10 @@ class Upload {
 
   Task<AddResult> Run(const AddOptions& options) {
     co_await session_->Renew();
+    bytes_max_ = options.plain_bytes_max;
     if (options.is_own_host) co_await session_->FindOwnMachine(options.is_own_host);
-    Task<> beside = options.plain_bytes_max ? Race(session_->host(), session_->KeepRenewing(),
-                                                   UntilTooLarge(*options.plain_bytes_max))
-                                            : session_->KeepRenewing();
+    Task<> beside = bytes_max_ ? Race(session_->host(), session_->KeepRenewing(), UntilTooLarge())
+                               : session_->KeepRenewing();
     Result<> outcome = co_await Try(Race(session_->host(), LoadAndSeal(), std::move(beside)));
     if (!outcome.ok()) co_await session_->Abandon(outcome.Is(ErrorKind::kUnavailable));
     outcome.ThrowIfFailed();
@@ -70,13 +70,16 @@ class Upload {
   }
 
  private:
-  // Full disks would end the load too, but only after its timeout.
-  Task<> UntilTooLarge(uint64_t bytes_max) {
-    while (session_->request().bytes_sent() <= bytes_max &&
-           session_->last_failure().kind() != ErrorKind::kExhausted) {
-      co_await session_->host().Sleep(kRenewalGapMin);
+  void RequireRoomForPlain() const {
+    if (bytes_max_ && (session_->request().bytes_sent() > *bytes_max_ ||
+                       session_->last_failure().kind() == ErrorKind::kExhausted)) {
+      throw Error(ErrorKind::kExhausted, "the disks have too little room for plain records");
     }
-    throw Error(ErrorKind::kExhausted, "the disks have too little room for plain records");
+  }
+
+  // Full disks would end the load too, but only after its timeout.
+  Task<> UntilTooLarge() {
+    for (;; co_await session_->host().Sleep(kRenewalGapMin)) RequireRoomForPlain();
   }
 
   Task<> LoadAndSeal() {
@@ -105,6 +108,7 @@ class Upload {
     }
     co_await beside.Join();
     if (part_->keys) co_await part_->keys->CheckPart();
+    RequireRoomForPlain();
     if (session_->sending()) reply = co_await Seal();
     *result_.summary.mutable_digest() = DigestOfUnits();
     pb::Digest& stored = *reply.mutable_summary()->mutable_digest();
@@ -213,6 +217,7 @@ class Upload {
   Inputs* inputs_;  // If the records come from files.
   FileIdentities identities_;
   Rereplicator rereplicator_{*part_, *loader_};
+  std::optional<uint64_t> bytes_max_;  // See AddOptions::plain_bytes_max.
   AddResult result_;
 };
 

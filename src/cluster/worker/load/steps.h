@@ -42,6 +42,8 @@ class Steps {
     for (bool last = false; !last;) {
       if (!outcome_) co_await WaitAtMost(*host_, ended_, kUnitStepInterval);
       last = outcome_.has_value();
+      // The caller needs to know of the blocks that have filled the disk.
+      if (last && outcome_->Is(ErrorKind::kExhausted)) co_await caller.Send(unsent_);
       if (last) outcome_->ThrowIfFailed();
       Step step = std::exchange(unsent_, {});
       step.set_last(last);

@@ -63,7 +63,12 @@ class UnitCutter {
     });
     if (stamp_) return;
     stamp_ = StampOf(unit_);
-    if (stores()) note_.emplace(worker_->blobs, *request_, dictionary_bytes_, *stamp_);
+    if (!stores()) return;
+    if (request_->held_bounds().empty()) {
+      note_.emplace(worker_->blobs, *request_, dictionary_bytes_, *stamp_);
+    } else {
+      RequireRoomToLoad(*worker_, worker_->memory.BlockBytes());  // The way there may be long.
+    }
   }
 
   [[nodiscard]] bool stores() const { return request_->keep() == pb::LoadUnit::STORED; }
@@ -92,7 +97,7 @@ class UnitCutter {
     RecordBatch& batch = piece.batch.value();
     pb::LoadedBlock& loaded = *piece.step.mutable_found()->add_blocks();
     *loaded.mutable_block() = MakeBlock(batch, piece.index);
-    Sign(loaded);
+    if (!IsHeld(piece.index)) Sign(loaded);
     for (RecordBatch::Origin& origin : batch.origins) {
       pb::InputFile& file = *origin.extent.mutable_file();
       if (!file.given_path().empty()) file.set_path(file.given_path());
@@ -109,6 +114,11 @@ class UnitCutter {
   }
 
  private:
+  [[nodiscard]] bool IsHeld(uint64_t index) const {
+    const auto& bounds = request_->held_bounds();
+    return std::ranges::count_if(bounds, [&](uint64_t bound) { return bound <= index; }) % 2 == 1;
+  }
+
   [[nodiscard]] pb::Block Store(const RecordBatch& batch, uint64_t index) const {
     RequireRoomToLoad(*worker_, batch.bytes.size() + batch.sizes.size_bytes());
     BlobWriter writer(worker_->blobs, OwnerId(request_->upload()), std::string(kBlockNamePrefix));
@@ -124,7 +134,7 @@ class UnitCutter {
   }
 
   [[nodiscard]] pb::Block MakeBlock(const RecordBatch& batch, uint64_t index) const {
-    if (stores()) return Store(batch, index);
+    if (stores() && !IsHeld(index)) return Store(batch, index);
     if (request_->keep() != pb::LoadUnit::IN_PLACE) return DescribeBlock(batch);
     pb::Block block = DescribePlainBlock(batch);
     for (const RecordBatch::Origin& origin : batch.origins) {
