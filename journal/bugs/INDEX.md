@@ -234,6 +234,7 @@
 | [Sound tables were refused as torn](inputs/sound-tables-refused.md) | failure | 0.3.0 |
 | [An output and another source were refused although each had its weight](inputs/weighted-inputs-taken-for-a-glob.md) | failure | 0.3.0 |
 | [fairseq's sound index was called damaged](inputs/fairseq-index-called-damaged.md) | minor | 0.5.0 |
+| [Prose in folders such as `lang=en` was refused as a table](inputs/prose-in-partitions-refused.md) | minor | 0.6.0 |
 | [A wide CSV header failed obscurely](inputs/wide-header-fails-obscurely.md) | minor | 0.3.0 |
 
 ## jobs
@@ -340,14 +341,17 @@
 | [A file's size and time stood for its content](loads/size-and-time-stand-for-content.md) | wrong answer | 0.6.0 |
 | [A paused helper held up a load or an export of Parquet for good](loads/a-paused-helper-holds-up-its-worker.md) | failure | 0.6.0 |
 | [A store that was away for less than a minute ended a load](loads/a-store-that-is-away-ends-a-load.md) | failure | 0.4.0 |
+| [`shuffle --cluster` failed on some files, loaded inputs in turn, and waited without a word](loads/cluster-shuffle-loads-badly.md) | failure | 0.6.0 |
 | [A failing load ended another of its name](loads/failed-load-ends-another.md) | failure | 0.3.0 |
 | [A load or a job was refused on old news of the disks](loads/final-answers-on-old-news.md) | failure | 0.5.0 |
 | [One worker's hung disk stopped loads that workers read](loads/hung-disk-stops-loads.md) | failure | 0.3.0 |
+| [One compressed file filled every disk](loads/large-file-fills-every-disk.md) | failure | 0.6.0 |
 | [A read-only disk failed the last part of a WebDataset](loads/last-part-cannot-read-keys.md) | failure | 0.3.0 |
 | [The last part of a WebDataset cache sought keys on a lost worker](loads/last-part-seeks-keys-on-a-lost-worker.md) | failure | 0.6.0 |
 | [A load kept calling a worker whose disk was known to hang](loads/load-calls-a-hung-disk.md) | failure | 0.3.0 |
 | [A load gave up after 60 s without a coordinator](loads/load-gives-up-after-a-minute.md) | failure | 0.3.0 |
 | [A load gave up without a last try](loads/load-gives-up-without-a-last-try.md) | failure | 0.3.0 |
+| [One lost worker failed a load of tars as a cache](loads/lost-worker-fails-a-load-of-tars.md) | failure | 0.6.0 |
 | [A load in parts could not end while a holder was in maintenance](loads/maintenance-fails-a-load-in-parts.md) | failure | 0.5.0 |
 | [New checks of input refused to repair what an earlier release had loaded](loads/new-checks-refuse-a-repair.md) | failure | 0.5.0 |
 | [A damaged dataset of 0.2.0 could not be repaired](loads/old-dataset-cannot-be-repaired.md) | failure | 0.5.0 |
@@ -360,6 +364,7 @@
 | [One slow disk among three machines failed loads](loads/slow-disk-fails-loads.md) | failure | 0.3.0 |
 | [A load on a slow, steady link failed](loads/slow-link-fails-load.md) | failure | 0.3.0 |
 | [Syncs of 5 s failed loads that need that machine](loads/slow-syncs-fail-loads.md) | failure | 0.5.0 |
+| [One download that trickled stalled a load](loads/trickling-download-stalls-a-load.md) | failure | 0.6.0 |
 | [Two faults minutes apart ended a load that made progress](loads/two-faults-end-a-load.md) | failure | 0.3.0 |
 | [Saving a document waited 40 s for a worker that was long back](loads/document-waits-for-a-rebooted-worker.md) | minor | 0.4.0 |
 | [A piped load kept the copies that its failed calls had left](loads/failed-call-leaves-a-copy.md) | minor | 0.6.0 |
@@ -369,7 +374,8 @@
 | [A load that was paused for minutes blamed a disk that had long recovered](loads/paused-load-blames-a-disk.md) | minor | 0.3.0 |
 | [A load that had been paused was said to be denied](loads/paused-load-said-to-be-denied.md) | minor | 0.3.0 |
 | [A piped load replaced a lost copy one round late](loads/pipe-mends-by-an-old-grant.md) | minor | 0.6.0 |
-| [A refused load waits for its idle pipe](loads/refused-load-waits-for-its-pipe.md) | minor | open |
+| [A refused load waits for its idle pipe](loads/refused-load-waits-for-its-pipe.md) | minor | 0.6.0 |
+| [The same columns of a wider table were called different records](loads/wider-table-is-called-different.md) | minor | 0.6.0 |
 
 ## memory
 
@@ -560,6 +566,8 @@
 | [S3 settings differed from botocore's](outputs/s3-settings-differ-from-botocore.md) | failure | 0.3.0 |
 | [Stores that botocore handles were refused](outputs/s3-stores-refused.md) | failure | 0.4.0 |
 | [A minute of SlowDown ended a whole shuffle or load](outputs/s3-throttling-ends-shuffle.md) | failure | 0.4.0 |
+| [A stopped `shuffle --cluster` could not always go on](outputs/stopped-shuffle-cannot-go-on.md) | failure | 0.6.0 |
+| [Two `shuffle --cluster` commands destroyed each other's work](outputs/two-shuffles-destroy-each-other.md) | failure | 0.6.0 |
 | [`verify` failed a correct Parquet shard of one row](outputs/verify-fails-one-row-shard.md) | failure | 0.3.0 |
 | [One wrong clock failed exports to S3, and refused caches of S3](outputs/wrong-clock-refused-by-s3.md) | failure | 0.5.0 |
 | [Parquet and zstd shards have other bytes under another version of a library (open)](outputs/bytes-depend-on-library-versions.md) | minor | open |
@@ -570,6 +578,7 @@
 | [A killed draft stayed if its folder was made before the repeat](outputs/killed-draft-stays.md) | minor | 0.3.0 |
 | [Python waited 25 s for a committed epoch beside a frozen coordinator](outputs/long-poll-to-a-frozen-coordinator.md) | minor | 0.6.0 |
 | [Parquet with repeated prompts grew from 1 MB to 52](outputs/parquet-repeated-texts-grow.md) | minor | 0.4.0 |
+| [A rerun mixed two compressions in one folder of Parquet](outputs/parquet-rerun-mixes-compressions.md) | minor | 0.6.0 |
 | [One frozen machine stalled a Python reader again and again](outputs/python-waits-for-a-frozen-machine.md) | minor | 0.3.0 |
 | [A read whose source was refused blamed a connection](outputs/reader-hides-a-refused-source.md) | minor | 0.5.0 |
 | [A reader kept asking a slow holder beside a fast one](outputs/reader-stays-with-slow-holder.md) | minor | 0.3.0 |

@@ -112,6 +112,10 @@ class Pass {
     }
   }
 
+  void ThrowIfEnded() const {
+    if (has_ended_) throw Error(ErrorKind::kUnavailable, "the load has ended");
+  }
+
   Task<> ReadUnit(size_t number, ReadLimits limits, std::span<char> buffer) {
     LoadedUnit& unit = part_->units[number];
     std::unique_ptr<UnitReader> reader;
@@ -121,9 +125,7 @@ class Pass {
       pb::SampleKeys keys;
       const bool is_coded = part_->dictionary.get() != nullptr;
       co_await host_->Offload([&] {
-        const ReadMonitor monitor([this](Duration /*held_up*/) {
-          if (has_ended_) throw Error(ErrorKind::kUnavailable, "the load has ended");
-        });
+        const ReadMonitor monitor([this](Duration /*held_up*/) { ThrowIfEnded(); });
         if (!reader) reader = source_->Open(number, limits, buffer);
         batch = reader->Next();
         if (!batch) return;
