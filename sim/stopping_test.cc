@@ -198,7 +198,7 @@ Task<> OutstayAMaintenance(Cluster& cluster, ApiClient& api) {
 TEST(Stopping, AHostSaysSoIfItLeavesUndrainedAfterAll) {
   const Outcome outcome = Play(1, {.machines = 2, .coordinators = 3}, OutstayAMaintenance);
   EXPECT_EQ(outcome.violation, "");
-  EXPECT_TRUE(outcome.counts.contains("node_drained"));
+  EXPECT_TRUE(outcome.counts.contains("node_in_maintenance"));
   EXPECT_TRUE(outcome.counts.contains("drain_given_up"));
 }
 

@@ -157,6 +157,8 @@ def test_a_node_in_maintenance_stops_without_a_drain(start):
     nodes.running[1].terminate()
     await_stop(nodes, 1)
     assert any(nodes.folder.glob("n1/worker-0/blobs/*/block-*"))
+    assert "node_in_maintenance" in log_of(nodes, 1)
+    assert "node_drained" not in log_of(nodes, 1)
 
 
 def test_so_do_all_nodes_that_are_in_maintenance_and_signalled_together(make_nodes):

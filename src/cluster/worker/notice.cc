@@ -7,6 +7,25 @@
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
+namespace {
+
+struct Verdict {
+  std::string awaited;
+  bool keeps_data = false;
+
+  void Log(Host& host) const {
+    if (!awaited.empty()) {
+      host.Log("node_draining", "waiting for {}", awaited);
+    } else if (keeps_data) {
+      host.Log("node_in_maintenance", "its workers can be stopped, but their disks are needed");
+    } else {
+      host.Log("node_drained", "its workers can be stopped");
+    }
+  }
+  bool operator==(const Verdict&) const = default;
+};
+
+}  // namespace
 
 NoticeGiver::NoticeGiver(RpcClient& rpc, LeavingNode node, Duration limit)
     : rpc_(&rpc),
@@ -77,7 +96,7 @@ Task<> NoticeGiver::Give() {
 // A metadata host also stays for the drains of other nodes, which may need its etcd. Its own drain
 // is judged anew meanwhile, since a maintenance can end, and a paused node's notice lapses.
 Task<> NoticeGiver::UntilFree() {
-  for (std::optional<std::string> shown;; co_await replied_.Wait()) {
+  for (std::optional<Verdict> shown;; co_await replied_.Wait()) {
     const std::optional<size_t> own = node_.own_coordinator;
     if (ClusterStops()) {
       // The command may still be waiting for this host's coordinator to reach other nodes.
@@ -86,10 +105,10 @@ Task<> NoticeGiver::UntilFree() {
     }
     const std::string awaited = co_await WhatIsAwaited();
     is_drained_ = awaited.empty();
-    if (!node_.workers.empty() && std::exchange(shown, awaited) != awaited) {
-      if (is_drained_) host_->Log("node_drained", "its workers can be stopped");
-      if (!is_drained_) host_->Log("node_draining", "waiting for {}", awaited);
-    }
+    const bool keeps_data = std::ranges::any_of(
+        calls_, [this](const LastCall& call) { return RecentReply(call).keeps_data(); });
+    const Verdict verdict{awaited, is_drained_ && keeps_data};
+    if (!node_.workers.empty() && std::exchange(shown, verdict) != verdict) verdict.Log(*host_);
     if (is_drained_ && (!own || RecentReply(calls_[*own]).host_is_free())) co_return;
   }
 }
