@@ -19,7 +19,10 @@ Task<bool> HasEnded(Cluster& cluster, size_t machine) {
   const std::optional<MetaEntry> report = co_await cluster.etcd.store.Get("healing/report");
   const nlohmann::json drains =
       nlohmann::json::parse(report.value_or(MetaEntry()).value).at("drains");
-  co_return drains.at(IdText(WorkerOn(cluster, machine).Id())).at("waits_for") == "";
+  co_return drains.at(IdText(WorkerOn(cluster, machine).Id()))
+      .at("waits_for")
+      .get<std::string>()
+      .empty();
 }
 
 Task<> UntilEnded(Cluster& cluster, size_t machine) {
