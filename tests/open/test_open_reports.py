@@ -5,28 +5,11 @@ import re
 import time
 
 import pytest
-from open_bugs import open_bug, the_bug, within
+from open_bugs import open_bug, the_bug
 from small_jobs import LARGE, add
 
 from eshuf import open_folder
-from harness import Team, add_team, wait_until, write_records
-
-
-@open_bug("a revoked token's fence fails the whole batch of refusals for ever", strict=False)
-def test_refusals_are_still_recorded_after_a_refused_token_is_revoked(start_cluster):
-    def teams_in_trail():
-        events = json.loads(cluster.request("GET", "/v1/events?kind=request").body)["events"]
-        return {event["team"] for event in events}
-
-    cluster = start_cluster(workers=1, coordinators=1)
-    _, other = add_team(cluster, "a"), add_team(cluster, "b")
-    for _ in range(3):  # A batch is stored every 5 s, perhaps just before one of the revocations.
-        team = Team(cluster, "a", cluster.json("team", "token", "a")["token"])
-        assert team.request("GET", "/v1/backup").status == 403
-        cluster.run("team", "revoke", "a", team.token)
-    assert other.request("GET", "/v1/backup").status == 403
-    with the_bug():
-        assert within(12, lambda: "b" in teams_in_trail())
+from harness import add_team, wait_until, write_records
 
 
 @open_bug("all time since the job's start is divided by the fraction done", strict=False)

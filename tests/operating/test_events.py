@@ -1,5 +1,9 @@
 """The audit trail."""
 
+import json
+
+from open_bugs import within
+
 from harness import Team, add_team, wait_until
 
 
@@ -94,3 +98,18 @@ def test_refusals_are_counted_and_name_a_revoked_token(start_cluster):
         ("admin", "", "GET /v1/jobs"),
         ("a", own, "GET /v1/backup"),
     }
+
+
+def test_refusals_are_still_recorded_after_a_refused_token_is_revoked(start_cluster):
+    def teams_in_trail():
+        events = json.loads(cluster.request("GET", "/v1/events?kind=request").body)["events"]
+        return {event["team"] for event in events}
+
+    cluster = start_cluster(workers=1, coordinators=1)
+    _, other = add_team(cluster, "a"), add_team(cluster, "b")
+    for _ in range(3):  # A batch is stored every 5 s, perhaps just before one of the revocations.
+        team = Team(cluster, "a", cluster.json("team", "token", "a")["token"])
+        assert team.request("GET", "/v1/backup").status == 403
+        cluster.run("team", "revoke", "a", team.token)
+    assert other.request("GET", "/v1/backup").status == 403
+    assert within(12, lambda: "b" in teams_in_trail())

@@ -19,6 +19,7 @@ void Refusals::Add(Actor by, std::string route, std::string cause) {
   Tally& tally = waiting_[key];
   if (tally.count++ > 0) return;
   const std::string team = by.team.empty() ? std::string(kAdminTeam) : by.team;
+  by.fence = {};  // The refusal has happened, whatever becomes of its token.
   tally.first = {.by = std::move(by),
                  .team = team,
                  .action = "request.refused",
