@@ -222,6 +222,17 @@ Task<HttpResponse> ListTokens(CoordinatorContext& coordinator, const ApiCall& ca
   co_return JsonResponse({{"tokens", tokens}});
 }
 
+// What has expired with its maker gets no more time.
+Task<int64_t> KeptUntil(CoordinatorContext& coordinator, const ApiCall& call) {
+  for (const auto& [hash, token] : co_await coordinator.catalog.teams.Tokens(OwnTeam(call))) {
+    if (TokenId(hash) == call.arguments[1] && token.expires() != 0 &&
+        token.expires() <= coordinator.clock().UnixSeconds()) {
+      co_return token.expires();
+    }
+  }
+  co_return call.caller.expires;
+}
+
 Task<HttpResponse> Revoke(CoordinatorContext& coordinator, const ApiCall& call) {
   const bool keep = call.QueryNumber("keep_made", 0) != 0;
   // Otherwise whoever stole a token could revoke it first, and keep what it had made.
@@ -247,8 +258,9 @@ Task<HttpResponse> Revoke(CoordinatorContext& coordinator, const ApiCall& call) 
     made.resize(std::min(made.size(), kIdsInStoredAnswerMax));
     return WithAnswer(call, answer(made), coordinator.catalog.events.Note(event));
   };
+  const int64_t kept_until = keep ? co_await KeptUntil(coordinator, call) : 0;
   const std::vector<std::string> made = co_await coordinator.catalog.teams.Revoke(
-      OwnTeam(call), call.arguments[1], keep, note, call.caller.expires);
+      OwnTeam(call), call.arguments[1], keep, note, kept_until);
   co_await SettleRevocations(coordinator);
   co_return JsonResponse(answer(made));
 }

@@ -105,9 +105,14 @@ std::string HashOfBond(std::string_view hash) {
   return HashOfToken(fmt::format("maker-of:{}", hash));
 }
 
+// Is revoked with the bond if the token thereby got all the time that was asked for.
+std::string HashOfLimit(std::string_view hash) {
+  return HashOfToken(fmt::format("limit-of:{}", hash));
+}
+
 // It gets the expiry that was asked for, but no more time than its keeper has, whose token expires
 // at `keeper_expires`.
-pb::TokenRecord Parted(pb::TokenRecord token, int64_t keeper_expires = 0) {
+pb::TokenRecord Parted(pb::TokenRecord token, int64_t keeper_expires) {
   token.set_maker(std::string(kAdminTeam));
   if (!token.has_asked_expiry()) return token;
   const auto or_never = [](int64_t time) { return time == 0 ? INT64_MAX : time; };
@@ -118,14 +123,22 @@ pb::TokenRecord Parted(pb::TokenRecord token, int64_t keeper_expires = 0) {
   return token;
 }
 
+// After a restore. Any other expiry that the token was given is lost, so it keeps its earlier one.
+int64_t RememberedExpiry(const TokenTable& table, const std::string& hash,
+                         const pb::TokenRecord& token) {
+  return table.revoked().contains(HashOfLimit(hash)) ? 0 : token.expires();
+}
+
 Task<> PartFromMaker(MetaStore& meta, const std::string& hash, const MetaTransaction& fence,
-                     int64_t keeper_expires = 0) {
+                     int64_t keeper_expires) {
   const std::string key = keys::Of(keys::kTokens, hash);
   auto kept = co_await ReadRecord<pb::TokenRecord>(meta, key);
   if (!kept) co_return;
-  kept->record = Parted(kept->record, keeper_expires);
+  const pb::TokenRecord before = std::exchange(kept->record, Parted(kept->record, keeper_expires));
   MetaTransaction keep{.conditions = fence.conditions,
                        .puts = {{key, Encode(kept->record)}, Revocation(HashOfBond(hash))}};
+  if (before.has_asked_expiry() && kept->record.expires() == before.asked_expiry())
+    keep.puts.push_back(Revocation(HashOfLimit(hash)));
   keep.conditions.push_back({key, kept->revision});
   co_await meta.Commit(std::move(keep));
 }
@@ -137,7 +150,7 @@ Task<> Teams::PartKeptTokensFromMakers() {
   for (const auto& [hash, token] : tokens) {
     if (!EndsWithMaker(token) || !table_.revoked().contains(HashOfBond(hash))) continue;
     const MetaTransaction unfenced;
-    co_await PartFromMaker(*meta_, hash, unfenced);
+    co_await PartFromMaker(*meta_, hash, unfenced, RememberedExpiry(table_, hash, token));
   }
 }
 
@@ -284,7 +297,7 @@ Task<std::vector<std::pair<std::string, pb::TokenRecord>>> Teams::Tokens(std::st
     if (token.team() != team) continue;
     // After a restore, only the workers' hashes may tell that it was kept past its maker.
     if (EndsWithMaker(token) && table_.revoked().contains(HashOfBond(hash))) {
-      tokens.emplace_back(hash, Parted(token));
+      tokens.emplace_back(hash, Parted(token, RememberedExpiry(table_, hash, token)));
     } else if (!EndsWithMaker(token) || all.contains(token.maker())) {
       tokens.emplace_back(hash, token);
     }

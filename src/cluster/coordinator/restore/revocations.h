@@ -10,7 +10,8 @@
 // The lists hold the hashes of revoked tokens, and the SHA-256 of a text for each of these events.
 // The texts are part of the stored format.
 // - A grant ends: `share:ID:GRANT_ID:TEAM` or `root:TEAM:GRANT_ID:ROOT`.
-// - A token is kept past its maker: `maker-of:HASH`.
+// - A token is kept past its maker: `maker-of:HASH`, and `limit-of:HASH` if it thereby gets all
+//   the time that was asked for.
 // - A token is revoked with `--keep-made` or by `team confirm`, so that its jobs go on:
 //   `jobs-of:TOKEN_ID`.
 // - A failed or cancelled job is removed: `end-of:ID`.
