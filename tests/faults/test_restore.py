@@ -17,6 +17,7 @@ from restoring import (
     lose_metadata_while_the_last_worker_is_off,
     restore_and_confirm,
 )
+from small_jobs import add
 
 import reference
 from harness import Eshuf, Team, logged, wait_until, write_records
@@ -517,3 +518,14 @@ def test_readyz_fails_from_the_loss_to_the_end_of_the_restore(start_cluster, tmp
     cluster.up()
     cluster.run("restore", path)
     assert cluster.request("GET", "/readyz").status == 200
+
+
+def test_the_first_load_after_a_restore_into_used_metadata_is_answered(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=1)
+    add(cluster, tmp_path, "web")
+    cluster.run("backup", tmp_path / "backup")
+    cluster.run("dataset", "rm", "web")
+    within(5, lambda: cluster.attempt("restore", tmp_path / "backup").returncode == 0)
+    load = cluster.attempt("dataset", "add", "other", tmp_path / "web.txt")
+    assert load.returncode == 0, load.stderr
+    assert "no answer" not in load.stderr

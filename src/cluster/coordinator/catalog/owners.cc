@@ -85,7 +85,7 @@ Task<std::optional<int64_t>> Owners::Create(std::function<MetaTransaction(OwnerI
     }
     if (issuer.revision == 0) co_return std::nullopt;
     const std::optional<MetaEntry> stored = co_await meta_->Get(watermark);
-    if (stored && stored->revision == issuer.revision) {
+    if (stored && stored->revision == issuer.revision && !co_await IsRestored(OwnerId(id))) {
       idle_.push_back(issuer);
       co_return std::nullopt;
     }
