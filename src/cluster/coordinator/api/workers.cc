@@ -101,18 +101,19 @@ Task<HttpResponse> SetDraining(CoordinatorContext& coordinator, Presence& presen
   if (id.empty()) throw Error(ErrorKind::kNotFound, "no worker named {}", name);
   const std::string& old_name = workers.contains(name) ? workers.at(name)->FirstName() : name;
   MetaTransaction change = DrainChange({id, name, old_name}, drain);
-  if (co_await IsInUse(meta)) {
-    change.deletes.push_back(EarlyDrain(id, drain).key);
-  } else {
-    // After a loss of the metadata, only the workers have the earlier marks.
-    co_await ShareRevocations(coordinator);
-    change.puts.push_back(EarlyDrain(id, drain));
-  }
+  // After a loss of the metadata, only the workers have the earlier marks.
+  if (!co_await IsInUse(meta)) co_await ShareRevocations(coordinator);
+  change.puts.push_back(EarlyDrain(id, drain));
   co_await AddDrainMark(meta, id, drain, change);
   const nlohmann::json answer{{"name", name}, {"id", id}, {"draining", drain}};
   change = WithAnswer(call, answer, std::move(change));
   const Event event = ClusterEvent(call.actor(), drain ? "drain" : "undrain", name);
-  co_await meta.Commit(coordinator.catalog.events.Note(event, std::move(change)));
+  if (!co_await meta.Commit(coordinator.catalog.events.Note(event, std::move(change))) && drain) {
+    // The worker is drained already, and an undrain that a worker tells of late must not end that.
+    MetaTransaction again{.conditions = call.caller.fence.conditions,
+                          .puts = {EarlyDrain(id, drain)}};
+    co_await meta.Commit(std::move(again));
+  }
   co_await SpreadDrain(coordinator, presence);
   co_return JsonResponse(answer);
 }

@@ -65,6 +65,19 @@ Task<> FollowDrainMarks(MetaStore& meta, DrainSubject worker) {
   if (count > 0) co_await FollowLastOf(meta, worker, count);
 }
 
+Task<> FollowLateMarks(MetaStore& meta, DrainSubject worker) {
+  const std::string key = EarlyDrain(worker.id, true).key;
+  const MetaEntry given = (co_await meta.Get(key)).value_or(MetaEntry());
+  const uint64_t count = co_await CountDrainMarks(meta, worker.id);
+  if (count == 0) co_return;
+  if (count % 2 == 1) co_return co_await FollowLastOf(meta, worker, count);
+  MetaTransaction change = given.value.empty() ? DrainChange(worker, false) : MetaTransaction();
+  co_await AddDrainMark(meta, worker.id, !given.value.empty(), change);
+  change.conditions.push_back({key, given.revision});
+  change.conditions.push_back({keys::Of(keys::kTokens, Mark(worker.id, count)), 0});
+  co_await meta.Commit(std::move(change));
+}
+
 bool HasNewDrainMark(const std::string& worker, const std::set<std::string>& known,
                      const std::set<std::string>& news) {
   for (uint64_t count = 0;; ++count) {

@@ -26,16 +26,19 @@ MetaTransaction DrainChange(const DrainSubject& worker, bool drain);
 // Adds the mark to the transaction that drains or undrains the worker with this id.
 Task<> AddDrainMark(MetaStore& meta, std::string worker, bool drain, MetaTransaction& change);
 
-// Empty metadata may lack earlier marks, and so misnumber this one. With this entry, a restore
-// numbers it again, by RenumberEarlyDrains, once it has the workers' marks.
+// Empty or old metadata may lack earlier marks, and so misnumber this one. With this entry it is
+// numbered again once the workers' marks have come, by RenumberEarlyDrains or FollowLateMarks.
 MetaTransaction::Put EarlyDrain(const std::string& worker, bool drain);
 Task<> RenumberEarlyDrains(MetaStore& meta);
 
 // Repeats what the last of the worker's marks stands for, if it has any.
 Task<> FollowDrainMarks(MetaStore& meta, DrainSubject worker);
 
-// The same, but only if that is a drain. A worker that comes back late may bring marks that are
-// older than the drain that they would end.
+// The same, but a drain that has been given since the last restore stays. A worker that comes back
+// late may bring marks that are older than that.
+Task<> FollowLateMarks(MetaStore& meta, DrainSubject worker);
+
+// Repeats only a drain.
 Task<> RepeatDrain(MetaStore& meta, DrainSubject worker);
 
 // Whether the last of this worker's marks among the revoked hashes, `known` and `news`, is news.

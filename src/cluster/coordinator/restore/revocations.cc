@@ -95,7 +95,7 @@ Task<> Learn(CoordinatorContext& coordinator, std::set<std::string> news) {
   co_await teams.MarkRevoked({news.begin(), news.end()});
   // A restore under way refuses this, and repeats all drains at its end.
   for (const DrainSubject& worker : drained) {
-    std::ignore = co_await Try(RepeatDrain(coordinator.catalog.meta, worker));
+    std::ignore = co_await Try(FollowLateMarks(coordinator.catalog.meta, worker));
   }
 }
 
