@@ -26,7 +26,7 @@ The coordinator that knows may be slower to start than one that does not. Asking
 But etcd starts from its disks only when all hosts answer, and a member publishes its name before it serves. So each launcher reads its own coordinator's folder, the launchers pool what they find, and the names carry it, along with any forced start.
 A token counts only after a look at the names and the key that is at most 0.3 s older than the read of the token. A launcher waits out those 0.3 s, so no look outlasts a restart.
 
-If whole hosts go back, only the workers know. A coordinator that starts therefore takes no token for 1.5 s, and then none until it hears a worker of another machine, unless at most two machines are silent.
+If whole hosts go back, only the workers know. A coordinator that starts therefore takes no token for 1.5 s, and then none until it hears a worker of another machine [that has a milestone](bugs/restores/empty-worker-witnesses-a-rollback.md), unless at most two machines are silent.
 Waiting for half of the machines is what 0.5.0 did, at [a price](restore-opens-closed.md) that was too high.
 
 ## What cannot be noticed

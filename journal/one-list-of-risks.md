@@ -17,7 +17,9 @@ Drains and notices do not ask for the whole list, since a drain must wait only f
 Kubernetes probes without end. At the pace of `health`, 256 files of each cache about every second, that would be 22 million requests to a store each day, from each coordinator.
 So for probes a cache rests 50 ms for each file checked, unless the workers have changed. A check that got no answer counts as none.
 
-A source that vanishes whole, or a withdrawn root, shows at the next check. One missing file among a million shows only when its turn comes, as in `health`. A whole pass for each step of a rollout would take over an hour.
+A source that vanishes whole, a run of a sixteenth of its files, or a withdrawn root shows at the next check, and all coordinators then know. At first that was all, since a whole pass at the pace of `health` takes over an hour for a million files.
+But [a rollout then destroyed a cache](bugs/operating/probe-passes-beside-a-lost-source.md). Now each change of the workers has the probe wait for a whole pass, which runs without a rest.
+A change during a pass begins no other, or a large cache on a changing fleet would never be ready. A single file that goes after the pass shows when its turn comes, or at the next step: no probe can know what happens after its look.
 
 ## Parts that are newer than the backup
 
@@ -27,6 +29,8 @@ A source that vanishes whole, or a withdrawn root, shows at the next check. One 
 | workers hold a document that no part points to | The healer saves a part's document anew with each change of holders, and an upload keeps the old ones. |
 | workers hold blocks of an unrecorded part | A part in place has no blocks. |
 | **they hold such blocks, or a document whose records are those of no recorded part** | Chosen. What a running load may yet record is left out, so all that is listed can be deleted. |
+
+Blocks alone do not count if a load of their part has begun since: [it may have been refused](bugs/restores/refused-part-is-an-orphan.md). A rollback or a forced start [counts as a restore](bugs/restores/later-part-is-no-orphan-after-a-rollback.md).
 
 An upload that has all its parts may be being joined, so its newer document is listed but never deleted. `orphans --remove` then says to complete or remove the upload.
 

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "cluster/coordinator/meta/etcd_pages.h"
@@ -30,6 +31,8 @@ struct FakeEtcd {
   // While it is set, one of the three members answers reads from this, as a deposed leader may.
   std::optional<MetaListing> deposed;
 
+  std::set<std::string> start_marks;
+
   std::function<void(Process& sender, const MetaTransaction&)> on_sent;
   std::function<void(const MetaTransaction&)> on_applied;
 };
@@ -47,6 +50,7 @@ class FakeEtcdClient final : public MetaStore {
   Task<bool> RenewLease(int64_t lease) override;
   Task<> RevokeLease(int64_t lease) override;
   Task<> Compact(int64_t revision) override;
+  Task<std::set<std::string>> StartMarks() override { co_return etcd_->start_marks; }
 
  private:
   template <typename T>

@@ -5,11 +5,13 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
+#include "cluster/coordinator/meta/etcd_names.h"
 #include "cluster/protocol/forced_start.pb.h"
 #include "runtime/net/pass.h"
 #include "runtime/net/rpc.h"
 #include "sim/beds.h"
 #include "sim/cluster.h"
+#include "sim/departures.h"
 #include "sim/script.h"
 
 namespace eshuf::sim {
@@ -39,6 +41,7 @@ Task<> RollBackTheHosts(bool workers_are_late, Cluster& cluster, ApiClient& admi
     coordinator.disk.Replace({});
   }
   cluster.etcd.store = earlier;
+  cluster.etcd.start_marks = {std::string(kStartFromDisk) + "1"};
   for (Server& coordinator : cluster.coordinators) coordinator.Resume(true);
   ApiClient team(cluster.client,
                  {.urls = cluster.Api().urls, .token = made.at("token"), .retry_for = 5s});
@@ -63,6 +66,35 @@ TEST(Rollback, OnlyTheWorkersKnowAndNoRevokedTokenIsAccepted) {
   for (uint64_t seed = 1; seed <= 6; ++seed) {
     const Script script = std::bind_front(RollBackTheHosts, seed % 2 == 0);
     EXPECT_EQ(Play(seed, {.machines = 3, .coordinators = 3}, script).violation, "") << seed;
+  }
+}
+
+// Three machines are silent, and the others have lost their disks.
+Task<> RestartWithoutWitnesses(bool etcd_restarts, Cluster& cluster, ApiClient& admin) {
+  const json made = co_await AddTeam(admin);
+  ApiClient team(cluster.client,
+                 {.urls = cluster.Api().urls, .token = made.at("token"), .retry_for = 20s});
+  co_await cluster.client.Sleep(10s);
+  Server& coordinator = cluster.coordinators.front();
+  coordinator.Halt(true);
+  for (size_t machine = 0; machine < 3; ++machine) WorkerOn(cluster, machine).Halt(true);
+  for (size_t machine = 3; machine < 7; ++machine) Wipe(WorkerOn(cluster, machine));
+  if (etcd_restarts) cluster.etcd.start_marks = {std::string(kStartFromDisk) + "1"};
+  coordinator.Resume(true);
+  EXPECT_EQ((co_await Try(team.Get("/v1/jobs"))).ok(), !etcd_restarts);
+
+  coordinator.Halt(true);
+  cluster.etcd.start_marks.clear();  // Each member has rejoined.
+  coordinator.Resume(true);
+  EXPECT_EQ((co_await Try(team.Get("/v1/jobs"))).ok(), !etcd_restarts);
+  WorkerOn(cluster, 0).Resume(true);
+  co_await team.Get("/v1/jobs");
+}
+
+TEST(Rollback, EmptiedWorkersAreNoWitnessesAndOnlyAStartOfEtcdNeedsAny) {
+  for (const bool etcd_restarts : {false, true}) {
+    const Script script = std::bind_front(RestartWithoutWitnesses, etcd_restarts);
+    EXPECT_EQ(Play(1, {.machines = 7, .coordinators = 1}, script).violation, "");
   }
 }
 

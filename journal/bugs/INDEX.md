@@ -57,6 +57,7 @@
 | [A node that is briefly cut off in a stop waits for its whole notice](drains/cut-node-misses-the-farewell.md) | minor | 0.6.0 |
 | [A deletion on a machine that had left held up the next notice](drains/deletion-holds-up-a-notice.md) | minor | 0.5.0 |
 | [A sound cluster's stop takes the whole notice beside a node that stops at once](drains/empty-machine-slows-a-stop.md) | minor | 0.6.0 |
+| [A node in maintenance logged `node_drained` with all its data](drains/maintained-node-says-drained.md) | minor | 0.6.0 |
 | [A very slow disk reopened its finished drain](drains/slow-disk-reopens-its-drain.md) | minor | 0.5.0 |
 | [A host left undrained, and its last word was `node_drained`](drains/undrained-host-logs-drained.md) | minor | 0.5.0 |
 
@@ -462,7 +463,7 @@
 | [A new machine inherited a drain that 0.2.0 had made](operating/old-drain-inherited.md) | loss | 0.3.0 |
 | [A folder of 0.5.0 joined the first cluster that started it](operating/old-folder-joins-any-cluster.md) | loss | 0.6.0 |
 | [0.4.0 ran on folders that later code had used](operating/old-release-runs-on-new-folders.md) | loss | 0.5.0 |
-| [`/readyz` passes while `health` names a cache's lost source](operating/probe-passes-beside-a-lost-source.md) | loss | open |
+| [`/readyz` passed while `health` names a cache's lost source](operating/probe-passes-beside-a-lost-source.md) | loss | 0.6.0 |
 | [`cluster up` on a copied folder took loads from the running cluster](operating/up-on-a-copied-folder.md) | loss | 0.3.0 |
 | [Upgrading from 0.1.0 one node at a time removed another seed's epoch, and hung a request](operating/upgrade-one-node-at-a-time.md) | loss | 0.3.0 |
 | [An upgrade undrained the workers that it renamed](operating/upgrade-undrains-renamed-workers.md) | loss | 0.3.0 |
@@ -492,6 +493,7 @@
 | [Going back after an upgrade of one node at a time gave no quorum](operating/going-back-after-rolling-upgrade.md) | failure | 0.3.0 |
 | [After an upgrade from 0.1.0, `health` answered "bad JSON request"](operating/health-fails-on-report-of-0-1-0.md) | failure | 0.3.0 |
 | [One expired certificate made a brief outage final](operating/one-bad-certificate-ends-commands.md) | failure | 0.5.0 |
+| [A coordinator's `/readyz` passed while it could take no job](operating/ready-coordinator-takes-no-job.md) | failure | 0.6.0 |
 | [A requeued Slurm job could not start](operating/requeued-slurm-job.md) | failure | 0.3.0 |
 | [A node that restarts at once after `kill -9` can find its port in use](operating/restart-finds-port-in-use.md) | failure | 0.3.0 |
 | [The Slurm script printed port 7400 whatever `--port` said](operating/slurm-script-wrong-port.md) | failure | 0.5.0 |
@@ -601,7 +603,7 @@
 | [A cancelled job committed after a restore, and `--keep-last` removed the run's only epoch](restores/cancelled-job-commits-after-a-restore.md) | loss | 0.6.0 |
 | [A half-finished restore was open to every change](restores/changes-during-a-restore.md) | loss | 0.3.0 |
 | [After a loss of the metadata, `backup` replaced a good file that had teams but no datasets](restores/empty-backup-replaces-teams.md) | loss | 0.3.0 |
-| [After a rollback, a load's later part is no orphan](restores/later-part-is-no-orphan-after-a-rollback.md) | loss | open |
+| [After a rollback, a load's later part was no orphan](restores/later-part-is-no-orphan-after-a-rollback.md) | loss | 0.6.0 |
 | [A load that ended after the restored backup was no orphan](restores/later-part-is-no-orphan.md) | loss | 0.6.0 |
 | [A lent worker made its own cluster delete every epoch](restores/lent-worker-deletes-epochs.md) | loss | 0.6.0 |
 | [After all metadata was lost, `health` passed and the next backup replaced the good one](restores/lost-metadata-looks-healthy.md) | loss | 0.3.0 |
@@ -630,7 +632,7 @@
 | [A restore undid what only the coordinators had recorded](restores/coordinators-confirmed-endings-alone.md) | leak | 0.5.0 |
 | [A worker's earlier disk passed for the replacement of its later one](restores/earlier-disk-answers-for-a-witness.md) | leak | 0.5.0 |
 | [Emptied workers counted as witnesses of a restore](restores/emptied-workers-witness-a-restore.md) | leak | 0.3.0 |
-| [A new, empty worker counts as a witness against a rollback](restores/empty-worker-witnesses-a-rollback.md) | leak | open |
+| [A new, empty worker counted as a witness against a rollback](restores/empty-worker-witnesses-a-rollback.md) | leak | 0.6.0 |
 | [A long list of revocations was not recorded](restores/many-revocations.md) | leak | 0.3.0 |
 | [A restore heard a machine, but not its worker that knew of a revocation](restores/neighbour-answers-for-a-witness.md) | leak | 0.5.0 |
 | [Any new or drained worker passed for the replacement of an absent witness](restores/new-worker-answers-for-a-witness.md) | leak | 0.5.0 |
@@ -658,10 +660,12 @@
 | [Backups to one file that started together failed](restores/backups-at-once-fail.md) | failure | 0.5.0 |
 | [A restore failed an epoch that had committed under its second token](restores/commit-of-two-tokens-not-witnessed.md) | failure | 0.5.0 |
 | [A sweep that the workers heard only in part ended roots that nobody withdrew](restores/half-heard-sweep-ends-kept-roots.md) | failure | 0.5.0 |
+| [A restore undid an undrain if the workers started after it](restores/late-workers-undrain-is-undone.md) | failure | 0.6.0 |
 | [A new load was confirmed into an upload that had been removed](restores/load-into-withheld-upload.md) | failure | 0.5.0 |
 | [Lost metadata ended an export for a root that still stood](restores/lost-metadata-withdraws-roots.md) | failure | 0.5.0 |
 | [A backup from before the upgrade loses the roots that the upgrade resolved](restores/old-backup-drops-resolved-root.md) | failure | 0.5.0 |
 | [A backup of 0.5.0 under a new secret shut out all workers](restores/old-backup-under-a-new-secret.md) | failure | 0.6.0 |
+| [After a restore, a refused part counted as an orphan](restores/refused-part-is-an-orphan.md) | failure | 0.6.0 |
 | [A restore whose last answer was lost could not be repeated](restores/restore-cannot-be-repeated.md) | failure | 0.3.0 |
 | [A restore counted machines that had left, in spite of `--machines`](restores/restore-counts-machines-that-left.md) | failure | 0.5.0 |
 | [After a restore, a team lacked a root that had been widened](restores/restore-drops-widened-root.md) | failure | 0.5.0 |
@@ -672,6 +676,7 @@
 | [Workers refused a job from a backup](restores/restored-job-refused-by-workers.md) | failure | 0.3.0 |
 | [A root that was never withdrawn was lost over two restores](restores/root-ends-with-a-wider-one.md) | failure | 0.5.0 |
 | [`team rm` in older metadata stranded the team's newer data](restores/team-rm-strands-newer-data.md) | failure | 0.5.0 |
+| [The first load after a restore into used metadata lost 5 s](restores/first-load-after-a-restore-stalls.md) | minor | 0.6.0 |
 | [A killed `backup` left its draft for ever](restores/killed-backup-leaves-draft.md) | minor | 0.5.0 |
 | [A restore was refused because "only 0 of 0" machines answered](restores/restore-needs-0-of-0.md) | minor | 0.4.0 |
 
@@ -760,6 +765,7 @@
 | [An export outlived its token and its share](teams/export-outlives-access.md) | leak | 0.3.0 |
 | [`health` told a new team of a removed team's cache](teams/health-tells-a-later-team.md) | leak | 0.5.0 |
 | [Other teams' unfinished jobs outlived `dataset rm`](teams/jobs-of-others-outlive-dataset-rm.md) | leak | 0.5.0 |
+| [Keeping a token, or a restore after that, revived an expired one](teams/keeping-revives-an-expired-token.md) | leak | 0.6.0 |
 | [A coordinator kept a wrong clock that a second machine contradicted](teams/lone-clock-kept.md) | leak | 0.3.0 |
 | [A new team saw the metrics of its removed namesake](teams/namesake-sees-metrics.md) | leak | 0.5.0 |
 | [A node sent tokens and records in the clear by default](teams/plain-http-by-default.md) | leak | 0.3.0 |
@@ -786,6 +792,7 @@
 | [A team paid for a dataset that only another team could free](teams/quota-held-by-another-team.md) | failure | 0.3.0 |
 | [The leftovers of a refused part get parts refused that fit the quota](teams/refused-part-blocks-parts-that-fit.md) | failure | 0.4.0 |
 | [Renewals under a quota crowded out the parts](teams/renewals-crowd-out-parts.md) | failure | 0.6.0 |
+| [One revocation ended a coordinator's trail of refusals](teams/revocation-ends-the-trail-of-refusals.md) | failure | 0.6.0 |
 | [Whoever had a signed address could use up its team's rate](teams/signed-address-uses-up-rate.md) | failure | 0.5.0 |
 | [One team's signed addresses crowded out those of all others](teams/signed-addresses-crowd-out.md) | failure | 0.3.0 |
 | [One team's throttled store held up other teams](teams/throttled-store-holds-up-other-teams.md) | failure | 0.5.0 |

@@ -263,3 +263,64 @@ def test_workers_that_start_after_a_restore_commit_no_cancelled_job_and_stay_dra
     wait_until(lambda: status(cluster, f"/v1/jobs/{cancelled}") == 404, "it is removed again")
     assert cluster.run("cat", kept) == b"one\n"
     wait_until(lambda: drained(cluster) == ["worker-1"], "the drain is repeated")
+
+
+def test_workers_that_start_after_a_restore_stay_undrained(start_cluster, tmp_path):
+    cluster = start_cluster(workers=2, coordinators=1)
+    cluster.run("drain", "worker-1")
+    cluster.run("backup", tmp_path / "backup")
+    cluster.run("undrain", "worker-1")
+    wait_until(lambda: all(worker.marks() == 2 for worker in cluster.workers), "they remember")
+    lose_metadata_while_off(cluster, cluster.workers)
+    cluster.run("restore", tmp_path / "backup")
+    for worker in cluster.workers:
+        worker.resume()
+    wait_until(lambda: len(cluster.json("workers")["workers"]) == 2, "both are listed")
+    assert within(10, lambda: drained(cluster) == [])
+
+
+def test_a_late_undrain_ends_no_drain_that_was_given_since_the_restore(start_cluster, tmp_path):
+    cluster = start_cluster(workers=3, coordinators=1)
+    names = ["worker-1", "worker-2"]
+    for name in names:
+        cluster.run("drain", name)
+    cluster.run("backup", tmp_path / "backup")
+    for name in names:
+        cluster.run("undrain", name)
+    wait_until(lambda: all(worker.marks() == 4 for worker in cluster.workers), "they remember")
+    lose_metadata_while_off(cluster, cluster.workers)
+    cluster.run("restore", tmp_path / "backup")
+    cluster.run("drain", "worker-2")
+    for worker in cluster.workers:
+        worker.resume()
+    wait_until(lambda: all(worker.marks() == 5 for worker in cluster.workers), "it has a mark")
+    wait_until(lambda: drained(cluster) == ["worker-2"], "only the other drain has ended")
+
+
+def test_a_job_that_fails_after_a_rollback_keeps_the_epoch_that_it_had_committed(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster(workers=1, coordinators=1)
+    team, disks = add_team(cluster, "a"), [member.dir for member in cluster.etcd]
+    team.run("dataset", "add", "text", "-", input=b"one\n")
+    cluster.workers[0].pause()
+    job = team.json("submit", "text", "--seed=1")["job"]
+    cluster.coordinators[0].kill()
+    for member in cluster.etcd:
+        member.kill()
+    save(disks, tmp_path / "old")
+    cluster.workers[0].resume()
+    cluster.up()
+    team.run("wait", job)
+    cluster.run("backup", tmp_path / "newest")
+    cluster.run("team", "set", "a", "--max-jobs=9")  # The folders then know how far etcd has got.
+    cluster.down()
+    put_back(disks, tmp_path / "old")
+    cluster.up()
+    wait_until(lambda: cluster.json("team", "list")["teams"][0]["closed"], "it is noticed")
+    cluster.run("team", "confirm", "a")
+    wait_until(lambda: cluster.json("status", job)["state"] == "failed", "its token has ended")
+    assert not within(5, lambda: not any(cluster.folder.glob(f"worker-0/blobs/{job}/*")))
+    lose_metadata(cluster)
+    cluster.run("restore", tmp_path / "newest")
+    assert cluster.run("cat", job) == b"one\n"

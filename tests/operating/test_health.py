@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 from nodes import etcd_request
+from open_bugs import within
 from restoring import lose_metadata
 
 from harness import ROOT, Team, wait_until
@@ -298,3 +299,17 @@ def test_a_finished_job_says_where_its_time_and_bytes_went(cluster, name, tmp_pa
     assert moved["read"] == len(data) < moved["exchanged"] < 1.2 * len(data)
     assert moved["copied"] == moved["exchanged"]
     assert b"MB exchanged" in cluster.run("status", job["job"])
+
+
+def test_a_coordinator_is_not_ready_while_etcd_is_full(start_cluster):
+    def fill():
+        key = base64.b64encode(b"%d" % next(numbers)).decode()
+        etcd_request(member.address, member.dir, "/v3/kv/put", {"key": key, "value": "A" * 600_000})
+        return b"out of space" in cluster.attempt("health").stdout
+
+    cluster = start_cluster(workers=1, coordinators=1)
+    set_etcd_quota(cluster, "3MB")
+    member, numbers = cluster.etcd[0], itertools.count()
+    wait_until(fill, "etcd is full for good")
+    assert within(5, lambda: cluster.request("GET", "/readyz").status != 200)
+    assert cluster.request("GET", "/readyz?for_restore=1").status == 200

@@ -2,12 +2,16 @@
 
 import base64
 import contextlib
+import http.client
 import json
 import random
+import shutil
 import subprocess
 from pathlib import Path
 
 import pytest
+from nodes import etcd_request
+from open_bugs import within
 from restoring import lose_metadata
 
 from harness import wait_until, write_records
@@ -134,3 +138,108 @@ def test_a_drain_that_has_ended_waits_for_no_later_load(start_cluster):
         assert load.poll() is None
         load.communicate(b"z\n")
     assert load.returncode == 0
+
+
+def load_part(cluster, part, data):
+    return cluster.attempt("dataset", "add", "data", "-", f"--part={part}/2", input=data).returncode
+
+
+def has_orphans(cluster):
+    return b'"id"' in cluster.attempt("orphans", "--json").stdout
+
+
+def test_a_later_part_is_an_orphan_after_a_rollback(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=1)
+    disks = [member.dir for member in cluster.etcd]
+    assert load_part(cluster, 0, b"a\n") == 0
+    cluster.down()
+    for disk in disks:
+        shutil.copytree(disk, tmp_path / disk.name)
+    cluster.up()
+    assert load_part(cluster, 1, b"b\n") == 0
+    cluster.down()
+    for disk in disks:
+        shutil.rmtree(disk)
+        (tmp_path / disk.name).rename(disk)
+    cluster.up()
+    assert within(10, lambda: has_orphans(cluster))
+
+
+def test_a_part_that_is_refused_after_a_restore_is_no_orphan(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=1)
+    assert load_part(cluster, 0, b"a\n") == 0
+    cluster.run("backup", tmp_path / "backup")
+    lose_metadata(cluster)
+    cluster.run("restore", tmp_path / "backup")
+    assert load_part(cluster, 1, b"a\n") != 0
+    assert not within(15, lambda: has_orphans(cluster))
+
+
+def test_no_probe_passes_while_health_names_a_caches_lost_source(make_nodes, tmp_path):
+    def health_names_it():
+        first = nodes.environment | {"ESHUF_URL": f"http://{nodes.hosts[0]}:7400"}
+        return b"source" in nodes.attempt("health", env=first).stdout
+
+    def passes(host):
+        with contextlib.closing(http.client.HTTPConnection(host, 7405)) as worker:
+            worker.request("GET", "/readyz")
+            return worker.getresponse().status == 200
+
+    nodes = make_nodes(named=3)
+    for index in range(3):
+        nodes.launch(index, "--listen", nodes.host(index), f"--machine=m{index}")
+    nodes.await_workers(3)
+    files = [write_records(tmp_path / f"in/{n:04}.txt", [b"%d\n" % n]) for n in range(2000)]
+    nodes.run("dataset", "add", "data", tmp_path / "in", "--cache")
+    wait_until(lambda: all(map(passes, nodes.hosts)), "all probes pass")
+    for file in files[1000:]:
+        file.unlink()
+    wait_until(health_names_it, "health names the source")
+    passing = list(filter(passes, nodes.hosts))
+    nodes.run("dataset", "rm", "data")
+    assert passing == []
+
+
+def test_after_a_restart_of_a_worker_the_probe_waits_for_all_of_a_caches_files(
+    start_cluster, tmp_path
+):
+    def names_the_source():
+        said = probe(cluster)
+        assert said != "ok"
+        return "cannot be read" in said
+
+    cluster = start_cluster(coordinators=1)
+    files = [write_records(tmp_path / f"in/{n:04}.txt", [b"%d\n" % n]) for n in range(2000)]
+    cluster.run("dataset", "add", "d", tmp_path / "in", "--cache")
+    wait_until(lambda: probe(cluster) == "ok", "the probe passes")
+    files[-1].unlink()
+    cluster.workers[1].kill()
+    cluster.up()
+    wait_until(names_the_source, "the probe fails for good")
+
+
+def test_a_load_that_seems_to_run_after_a_rollback_hides_no_part(start_cluster, tmp_path):
+    def has_load():
+        first, last = (base64.b64encode(b"catalog/load" + end).decode() for end in (b"/", b"0"))
+        member, span = cluster.etcd[0], {"key": first, "range_end": last}
+        return "kvs" in etcd_request(member.address, member.dir, "/v3/kv/range", span)
+
+    cluster = start_cluster(workers=1, coordinators=1)
+    disks = [member.dir for member in cluster.etcd]
+    with cluster.start("dataset", "add", "d", "-", stdin=subprocess.PIPE) as load:
+        load.stdin.write(base64.encodebytes(random.randbytes(100_000)))
+        load.stdin.flush()
+        wait_until(has_load, "it has begun")
+        for member in cluster.etcd:
+            member.pause()
+            shutil.copytree(member.dir, tmp_path / member.dir.name)
+            member.resume()
+        load.communicate(b"z\n")
+    assert load.returncode == 0
+    cluster.down()
+    for disk in disks:
+        shutil.rmtree(disk)
+        (tmp_path / disk.name).rename(disk)
+    cluster.up()
+    assert within(10, lambda: has_orphans(cluster))
+    wait_until(lambda: "the metadata does not know" in probe(cluster), "the probe says why")

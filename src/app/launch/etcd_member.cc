@@ -257,6 +257,7 @@ class EtcdMember {
     if (start != EtcdStart::kFound) {
       marks_ = survey_.Milestones();
       marks_.insert(milestones_.begin(), milestones_.end());
+      marks_.insert(fmt::format("{}{:016x}", kStartFromDisk, host_->Random()));
       if (is_forced) marks_.insert(TextOfForcedStart(start_id_));
       // No coordinator then still trusts what it has found before this member stopped.
       co_await host_->Sleep(std::max<Duration>(began_ + kTrustFor - host_->Now(), 0s));

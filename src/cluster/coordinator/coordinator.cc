@@ -1,12 +1,12 @@
 #include "cluster/coordinator/coordinator.h"
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 #include <utility>
 
 #include "cluster/coordinator/api/changes.h"
 #include "cluster/coordinator/api/cluster_identity.h"
 #include "cluster/coordinator/api/misdirected.h"
+#include "cluster/coordinator/api/own_probes.h"
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/cleanup/chores.h"
 #include "cluster/coordinator/context/context.h"
@@ -31,24 +31,6 @@ namespace {
 constexpr size_t kOpenRequestsMax = 16'000;
 constexpr HttpServerLimits kHttpLimits{.body_bytes_max = kMiB, .connections_max = 16'384};
 
-Task<HttpResponse> Health(CoordinatorContext& coordinator, const ApiCall& /*call*/) {
-  co_return JsonResponse({{"coordinator", coordinator.options.name}});
-}
-
-Task<HttpResponse> Readiness(CoordinatorContext& coordinator, const Presence& presence,
-                             const ApiCall& call) {
-  co_await coordinator.catalog.Ping();
-  if (!presence.IsReady()) {
-    throw Error(ErrorKind::kUnavailable,
-                "this coordinator is starting, or cut off from the workers");
-  }
-  if (call.QueryNumber("for_restore", 0) == 0) {
-    co_await coordinator.gatekeeper.RequireMetadata();
-    co_await RequireNoRestore(coordinator.catalog.meta);
-  }
-  co_return co_await Health(coordinator, call);
-}
-
 // What an answer needs beside the router.
 struct Answering {
   CoordinatorContext& coordinator;
@@ -64,6 +46,7 @@ Task<> Respond(const Answering& answering, const HttpRequest& request, HttpReply
   if (MayBeFirstUse(request) && response.status < 300) co_await answering.identity.AfterChange();
   if (IsWithdrawal(request) && response.status < 300)
     co_await answering.rollbacks.AfterWithdrawal();
+  if (RecordsPart(request) && response.status < 300) co_await answering.rollbacks.AfterPart();
   // So that a client that knows only this coordinator can outlive it.
   if (response.status == 200 && request.path.starts_with("/v1/")) {
     response.headers[kProtocolHeader] = std::to_string(kProtocolVersion);
@@ -120,9 +103,7 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Disk& disk, Listener& rpc_lis
 
   ChangeGate changes(host, catalog);
   router.set_before_change(std::bind_front(&ChangeGate::Admit, &changes));
-  router.Add("GET", "/healthz", Access::kOpen, coordinator, Health);
-  router.Add("GET", "/readyz", Access::kOpen,
-             [&](const ApiCall& call) { return Readiness(coordinator, presence, call); });
+  OwnProbes probes(coordinator, presence);
   AddStatusPage(router);
   AddDatasetRoutes(coordinator);
   AddLeaseRoutes(coordinator);

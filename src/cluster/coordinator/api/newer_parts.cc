@@ -7,10 +7,12 @@
 
 #include "cluster/coordinator/api/load/checks.h"
 #include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/catalog/parts_begun_again.h"
 #include "cluster/coordinator/heal/gate.h"
 #include "cluster/coordinator/heal/loss_watch.h"
 #include "cluster/coordinator/heal/report.h"
 #include "cluster/coordinator/replicas/held_blobs.h"
+#include "cluster/coordinator/restore/generations.h"
 #include "cluster/protocol/blob_names.h"
 #include "cluster/protocol/digests.h"
 #include "cluster/store/remote_blobs.h"
@@ -27,18 +29,22 @@ constexpr size_t kAskedAtOnce = 16;
 struct Known {
   std::set<uint32_t> parts;  // Recorded, or kept for a load.
   std::vector<Digest> digests;
+  std::set<uint32_t> parts_begun_again;  // Since the metadata went back.
   bool is_loading = false;
   bool has_all_parts = false;
 };
 
 // A load ends as its part is recorded, and an upload as it is joined, so they are read in that
-// order. No value if it is no longer an upload.
+// order. A load whose entry is from before a rollback may have ended long ago. No value if it is no
+// longer an upload.
 Task<std::optional<Known>> ReadKnown(Catalog& catalog, OwnerId upload) {
   Known known;
+  const int64_t went_back = co_await WentBackAt(catalog.meta);
   for (const ListedLoad& listed : co_await ListLoads(catalog.meta, upload)) {
     known.parts.insert(listed.load.part);
-    known.is_loading |= !listed.load.paused();
+    known.is_loading |= !listed.load.paused() && listed.fence.revision > went_back;
   }
+  known.parts_begun_again = co_await ListPartsBegunAgain(catalog.meta, upload, went_back);
   for (const pb::PartRecord& part : co_await catalog.datasets.Parts(upload)) {
     pb::PartSummary summary;
     if (!summary.ParseFromString(part.fingerprint())) {
@@ -52,6 +58,14 @@ Task<std::optional<Known>> ReadKnown(Catalog& catalog, OwnerId upload) {
     co_return std::nullopt;
   known.has_all_parts = known.digests.size() == dataset.value()->parts();
   co_return known;
+}
+
+// So that none of them records a document that is about to be deleted.
+Task<> EndLoadsFromBefore(Catalog& catalog, OwnerId upload) {
+  const int64_t went_back = co_await WentBackAt(catalog.meta);
+  for (const ListedLoad& listed : co_await ListLoads(catalog.meta, upload)) {
+    if (listed.fence.revision < went_back) co_await catalog.loads.End(listed.load);
+  }
 }
 
 }  // namespace
@@ -72,6 +86,7 @@ Task<std::map<OwnerId, size_t>> NewerPartWatch::Find() {
 // A load that begins after the metadata is read revokes the permits by storing its blocks. But a
 // join may have stored its document before, and be about to record it.
 Task<> NewerPartWatch::GiveUp(OwnerId upload, MetaTransaction note) {
+  co_await EndLoadsFromBefore(coordinator_->catalog, upload);
   const uint64_t permit = coordinator_->host.Random() | 1;
   HeldByWorker held = co_await List(upload, permit);
   const HeldByWorker newer = co_await OnlyNewer(upload, std::move(held));
@@ -100,7 +115,7 @@ Task<> NewerPartWatch::GiveUp(OwnerId upload, MetaTransaction note) {
 Task<std::set<OwnerId>> NewerPartWatch::ListUploadsFromBefore() {
   Catalog& catalog = coordinator_->catalog;
   std::set<OwnerId> uploads;
-  if (!co_await catalog.meta.Get(keys::Of(keys::kLastRestore))) co_return uploads;
+  if (!co_await HasGoneBack(catalog.meta)) co_return uploads;
   std::vector<OwnerId> all;
   for (const auto& [key, dataset] : *co_await catalog.all_datasets.Read()) {
     if (dataset->state() == pb::DatasetRecord::UPLOADING) all.emplace_back(dataset->id());
@@ -161,18 +176,26 @@ Task<> NewerPartWatch::Ask(const Member& worker, OwnerId upload, uint64_t permit
 }
 
 // The healer saves a recorded part's document anew whenever it changes the holders, so a document
-// is known by the records that it describes. A running load may be about to record any.
+// is known by the records that it describes. A running load may be about to record any. A part that
+// is refused or stopped leaves blocks and no document.
 Task<NewerPartWatch::HeldByWorker> NewerPartWatch::OnlyNewer(OwnerId upload, HeldByWorker held) {
   const std::optional<Known> known = co_await ReadKnown(coordinator_->catalog, upload);
   if (!known) co_return HeldByWorker();
   for (auto& [worker, its] : held) {
-    std::erase_if(its.blocks, [&](const auto& part) { return known->parts.contains(part.first); });
-    if (known->is_loading) its.documents.clear();
     for (const pb::Blob& document : std::exchange(its.documents, {})) {
       const std::optional<Digest> digest = co_await DigestOf(document);
       if (digest && std::ranges::count(known->digests, *digest) == 0)
         its.documents.push_back(document);
     }
+  }
+  const bool has_unknown_document =
+      std::ranges::any_of(held, [](const auto& one) { return !one.second.documents.empty(); });
+  for (auto& [worker, its] : held) {
+    std::erase_if(its.blocks, [&](const auto& part) {
+      return known->parts.contains(part.first) ||
+             (!has_unknown_document && known->parts_begun_again.contains(part.first));
+    });
+    if (known->is_loading) its.documents.clear();
   }
   std::erase_if(held, [](const auto& one) {
     return one.second.blocks.empty() && one.second.documents.empty();

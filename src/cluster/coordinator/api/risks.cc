@@ -11,15 +11,13 @@
 
 #include "cluster/coordinator/catalog/fenced_store.h"
 #include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/restore/generations.h"
 #include "cluster/coordinator/room/keeper.h"
 #include "cluster/protocol/timing.h"
 #include "runtime/io/address.h"
 
 namespace eshuf {
 namespace {
-
-// Probes may come without end, and a store charges for each file that is checked.
-constexpr Duration kProbesRestForEachFile = kFastPoll / 2;
 
 // Members on loopback addresses are those of a trial, whose machines are made up.
 std::string_view MachineOf(const MetaMember& member) {
@@ -120,8 +118,7 @@ class RiskWatch::Steps {
 
   // A cache has one copy, and so may the epochs that are made from it.
   Task<> Sources() {
-    SourceFindings found = co_await watch_->sources_.Look(
-        *coordinator_, is_for_rollout_ ? kProbesRestForEachFile : Duration());
+    SourceFindings found = co_await watch_->sources_.Look(*coordinator_, is_for_rollout_);
     AddIfAny(found.gone.size(), "a cache cannot be read from its source again",
              "caches that cannot be read from their source again");
     if (found.unchecked > 0) Add("the source of a cache has not been checked");
@@ -160,8 +157,8 @@ class RiskWatch::Steps {
     if (in_place.empty() || !outlook_.healing) co_return;
     if (outlook_.healing->report.left.copies_missing != 0)
       Add("epochs lack spares, and files in place may have changed");
-    if (!co_await catalog_->meta.Get(keys::Of(keys::kLastRestore))) co_return;
-    // Nothing heals the epoch of a job that was committed only after the restored backup.
+    if (!co_await HasGoneBack(catalog_->meta)) co_return;
+    // Nothing heals the epoch of a job that was committed only in the time that the metadata lost.
     const auto is_in_place = [&](const auto& input) { return in_place.contains(input.id()); };
     std::vector<OwnerId> unfinished;
     for (const auto& [key, job] : *co_await catalog_->all_jobs.Read()) {

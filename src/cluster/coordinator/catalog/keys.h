@@ -24,7 +24,7 @@ inline constexpr std::string_view kOwners = "catalog/owner/";
 inline constexpr std::string_view kLive = "catalog/owner/live/";
 // FIRST: the next id to give out, of the 2^24 that begin at FIRST.
 inline constexpr std::string_view kIssuers = "catalog/owner/issuer/";
-// FIRST: the same from a backup, or from `eshuf orphans --remove`. No more are given out.
+// FIRST: the same from a backup, a rollback or `eshuf orphans --remove`. No more are given out.
 inline constexpr std::string_view kRestored = "catalog/owner/restored/";
 // Empty, and written whenever an owner is finished.
 inline constexpr std::string_view kFreed = "catalog/freed";
@@ -137,8 +137,8 @@ inline constexpr std::string_view kCleared = "restore/cleared";
 // KEY/INDEX: during a restore, a piece of a value that is too wide for one request, until that
 // value is stored.
 inline constexpr std::string_view kPieces = "restore/piece/";
-// WORKER: "drain", or empty for a drain's end. It was given while the metadata was empty, and a
-// restore numbers it again. See drain_marks.h.
+// WORKER: "drain", or empty for a drain's end. It is the last that was given since any restore,
+// and is numbered again once the workers' marks have come. See drain_marks.h.
 inline constexpr std::string_view kEarlyDrains = "restore/drain/";
 // ID: from format 7, empty. The forced start or rollback with this id has closed the teams.
 inline constexpr std::string_view kLosses = "restore/forced/";

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/catalog/parts_begun_again.h"
 #include "cluster/protocol/load_timing.h"
 
 namespace eshuf {
@@ -44,6 +45,7 @@ MetaTransaction Ending(Load load, uint64_t bytes_to_keep) {
 
 Task<> Loads::Begin(Load load) {
   MetaTransaction begin{.puts = {{KeyOf(load), IdText(0)}}};
+  co_await NoteIfBegunAgain(*meta_, load, begin);
   co_await meta_->Commit(std::move(begin));
 }
 

@@ -8,6 +8,7 @@
 
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/heal/report.h"
+#include "cluster/coordinator/restore/generations.h"
 
 namespace eshuf {
 namespace {
@@ -20,13 +21,24 @@ struct Cleared {
 };
 
 Task<std::optional<Cleared>> ReadCleared(MetaStore& meta) {
+  const int64_t went_back = co_await WentBackAt(meta);
+  if (went_back == 0) co_return std::nullopt;
   const std::optional<MetaEntry> restore = co_await meta.Get(keys::Of(keys::kLastRestore));
-  if (!restore) co_return std::nullopt;
   const std::optional<MetaEntry> stored = co_await meta.Get(keys::Of(keys::kCleared));
   Cleared cleared;
   if (stored) cleared.workers = nlohmann::json::parse(stored->value).get<Workers>();
-  cleared.if_unchanged.conditions = {{restore->key, restore->revision},
-                                     {keys::Of(keys::kCleared), stored ? stored->revision : 0}};
+  cleared.if_unchanged.conditions = {
+      {keys::Of(keys::kLastRestore), restore ? restore->revision : 0},
+      {keys::Of(keys::kCleared), stored ? stored->revision : 0}};
+  if ((stored && stored->revision >= went_back) || (restore && restore->revision == went_back))
+    co_return cleared;
+  // After a rollback or a forced start, only a worker that took no data by then stays cleared.
+  const Workers before = std::exchange(cleared.workers, {});
+  for (const MetaEntry& drain : (co_await meta.List(keys::Of(keys::kDraining), 0)).entries) {
+    const std::string id = drain.key.substr(keys::kDraining.size());
+    if (drain.revision < went_back && (before.contains(id) || (!stored && !restore)))
+      cleared.workers.insert(id);
+  }
   co_return cleared;
 }
 

@@ -12,6 +12,9 @@
 
 namespace eshuf {
 
+// With a random number, it is the mark of a start from the member's own disk.
+inline constexpr std::string_view kStartFromDisk = "start-";
+
 // The result does not depend on the order of the hosts.
 std::string HostListOf(std::vector<std::string> bases);
 

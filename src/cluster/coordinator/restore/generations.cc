@@ -1,7 +1,9 @@
 #include "cluster/coordinator/restore/generations.h"
 
+#include <algorithm>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "cluster/coordinator/catalog/closed_teams.h"
 #include "cluster/store/milestone.h"
@@ -15,6 +17,23 @@ MetaTransaction::Put BeginningOf(uint64_t generation) {
   return {keys::Of(keys::kHistory), history.SerializeAsString()};
 }
 
+// As a backup does. Whatever was under way may have been finished in the lost time, and its id then
+// says so: see Owners::IsRestored.
+Task<bool> CloseIssuers(MetaStore& meta, MetaTransaction::Condition condition) {
+  std::vector<MetaEntry> open = (co_await meta.List(keys::Of(keys::kIssuers), 0)).entries;
+  while (!open.empty()) {
+    MetaTransaction batch{.conditions = {condition}};
+    for (; !open.empty() && batch.puts.size() < kBatchEntries; open.pop_back()) {
+      const MetaEntry& issuer = open.back();
+      batch.conditions.push_back({issuer.key, issuer.revision});
+      batch.puts.push_back({keys::Of(keys::kRestored, StoredId(issuer.key)), issuer.value});
+      batch.deletes.push_back(issuer.key);
+    }
+    if (!co_await meta.Commit(std::move(batch))) co_return false;
+  }
+  co_return true;
+}
+
 }  // namespace
 
 Task<Stored<pb::History>> ReadHistory(MetaStore& meta) {
@@ -26,10 +45,14 @@ Task<Stored<pb::History>> ReadHistory(MetaStore& meta) {
   co_return history;
 }
 
-Task<bool> HasGoneBack(MetaStore& meta) {
-  if (co_await meta.Get(keys::Of(keys::kLastRestore))) co_return true;
-  co_return (co_await meta.Glimpse(keys::Of(keys::kLosses))).count > 0;
+Task<int64_t> WentBackAt(MetaStore& meta) {
+  int64_t last = (co_await meta.Get(keys::Of(keys::kLastRestore))).value_or(MetaEntry()).revision;
+  for (const MetaEntry& loss : (co_await meta.List(keys::Of(keys::kLosses), 0)).entries)
+    last = std::max(last, loss.revision);
+  co_return last;
 }
+
+Task<bool> HasGoneBack(MetaStore& meta) { co_return co_await WentBackAt(meta) != 0; }
 
 MetaTransaction::Put RestoredHistory(Host& host) { return BeginningOf(NewGeneration(host)); }
 
@@ -39,6 +62,7 @@ Task<bool> EndGeneration(Catalog& catalog, Stored<pb::History> history, uint64_t
   MetaStore& meta = catalog.unfenced;
   const MetaTransaction::Condition unchanged{keys::Of(keys::kHistory), history.revision};
   if (!co_await CloseAllTeams(meta, unchanged)) co_return false;
+  if (!co_await CloseIssuers(meta, unchanged)) co_return false;
   MetaListing maintenances = co_await meta.List(keys::Of(keys::kMaintenance), 0);
   co_await DeleteEntries(meta, std::move(maintenances.entries));
   MetaTransaction end{.conditions = {unchanged},

@@ -12,14 +12,15 @@ namespace eshuf {
 
 Task<Stored<pb::History>> ReadHistory(MetaStore& meta);
 
-// Whether the metadata has ever been restored, forced to start or found rolled back.
+// The revision at which the metadata was last restored, forced to start or found rolled back, or 0.
+Task<int64_t> WentBackAt(MetaStore& meta);
 Task<bool> HasGoneBack(MetaStore& meta);
 
 // For the transaction that ends a restore.
 MetaTransaction::Put RestoredHistory(Host& host);
 
-// Closes the teams, ends maintenances, and begins `generation`, because of the loss with the id
-// `loss`. False if the history has changed since it was read.
+// Closes the teams and the issuers of ids, ends maintenances, and begins `generation`, because of
+// the loss with the id `loss`. False if the history or an issuer has changed since it was read.
 Task<bool> EndGeneration(Catalog& catalog, Stored<pb::History> history, uint64_t generation,
                          uint64_t loss, std::string why);
 

@@ -8,13 +8,11 @@
 #include <utility>
 
 #include "cluster/coordinator/restore/generations.h"
+#include "cluster/coordinator/restore/witnesses.h"
 #include "cluster/store/milestone.h"
 
 namespace eshuf {
 namespace {
-
-// A cluster goes on without so many machines by default, so none waits for so few.
-constexpr uint32_t kMachinesDispensable = 2;
 
 // Such a worker's disk is spared all but withdrawals. That of one that was away shows its state
 // only after a test.
@@ -64,6 +62,20 @@ Task<> RollbackWatch::AfterWithdrawal() {
   std::ignore = co_await Try(Within(*host_, kLookupTimeout, "the witnesses", Witness()));
 }
 
+Task<> RollbackWatch::AfterPart() {
+  std::ignore = co_await Try(Within(*host_, kLookupTimeout, "the milestone", KeepInOwnFolder()));
+}
+
+// Parts that end together share a milestone.
+Task<> RollbackWatch::KeepInOwnFolder() {
+  const uint64_t changes = Changes();
+  Semaphore::Permit turn = co_await writing_.Acquire();
+  if (changes_covered_ < changes) co_await WriteMilestone();
+  turn.reset();
+  const pb::ClusterId nothing_new;
+  co_await folder_->Adopt(nothing_new);
+}
+
 // A withdrawal counts as a change of its own, since an earlier attempt may have made it elsewhere.
 Task<> RollbackWatch::Witness() {
   ++withdrawals_;
@@ -88,24 +100,12 @@ Task<uint64_t> RollbackWatch::Generation() {
   co_return outcome_->value();
 }
 
-// A generation that has begun during this run has no earlier access left.
 Task<uint64_t> RollbackWatch::CheckWithWitnesses() {
-  const bool hears = HearsWitnesses();
   co_await Check();
-  has_heard_witnesses_ = has_heard_witnesses_ || hears || generation_ != first_generation_;
   if (has_heard_witnesses_) co_return generation_;
   throw Error(ErrorKind::kUnavailable,
               "this coordinator waits for a worker on a machine other than the metadata hosts, "
               "which can tell whether their disks were rolled back. Start or drain those workers");
-}
-
-bool RollbackWatch::HearsWitnesses() const {
-  const Membership& membership = coordinator_->fleet.membership;
-  const auto is_apart = [](const Member& worker) {
-    return worker.live && !worker.heartbeat.claim().on_metadata_host();
-  };
-  return membership.MachinesStaying() <= membership.MachinesHeard() + kMachinesDispensable ||
-         std::ranges::any_of(membership.members() | std::views::values, is_apart);
 }
 
 std::vector<pb::Milestone> RollbackWatch::MilestonesOfFolders() const {
@@ -126,8 +126,10 @@ std::vector<pb::Milestone> RollbackWatch::MilestonesOfFolders() const {
 // restored. The milestones are taken first, so that none is later than what is read.
 Task<std::optional<Stored<pb::History>>> RollbackWatch::Check() {
   Catalog& catalog = coordinator_->catalog;
+  const bool hears = HearsWitnesses(coordinator_->fleet.membership, began_without_milestones_);
   std::vector<pb::Milestone> seen = MilestonesOfFolders();
-  for (const std::string& mark : co_await catalog.unfenced.StartMarks()) {
+  const std::set<std::string> marks = co_await catalog.unfenced.StartMarks();
+  for (const std::string& mark : marks) {
     if (const std::optional<pb::Milestone> milestone = MilestoneIn(mark))
       seen.push_back(*milestone);
     const std::optional<uint64_t> start = ForcedStartIn(mark);
@@ -138,17 +140,24 @@ Task<std::optional<Stored<pb::History>>> RollbackWatch::Check() {
   while (true) {
     const Stored<pb::History> history = co_await ReadHistory(catalog.unfenced);
     generation_ = history->generation();
-    if (!first_generation_) first_generation_ = generation_;
+    if (!first_generation_) {
+      first_generation_ = generation_;
+      began_without_milestones_ = generation_ == 0 && history->milestones().empty();
+    }
     std::vector<pb::Milestone> lost = seen;
     std::erase_if(lost, std::bind_front(Holds, std::cref(history.record)));
     if (!lost.empty()) {
       const std::optional<uint64_t> origin = co_await OriginToJudge();
-      if (!origin) co_return std::nullopt;
+      if (!origin) {
+        co_await NoteWitnesses(marks, hears);
+        co_return std::nullopt;
+      }
       std::erase_if(lost, [&](const pb::Milestone& one) {
         return origin != 0 && OriginOf(one.cluster()) != origin;
       });
     }
     if (lost.empty()) {
+      co_await NoteWitnesses(marks, hears);
       milestones_held_.clear();
       for (const pb::Milestone& one : seen) milestones_held_.insert(TextOf(one));
       folder_->Learn(LatestOf(history.record, coordinator_->fleet.membership.folders().own().id));
@@ -161,6 +170,14 @@ Task<std::optional<Stored<pb::History>>> RollbackWatch::Check() {
       host_->Log("teams_closed", "the metadata was rolled back: it lacks {}", TextOf(latest));
     }
   }
+}
+
+// A generation that has begun during this run has no earlier access left.
+Task<> RollbackWatch::NoteWitnesses(std::set<std::string> marks, bool hears) {
+  if (has_heard_witnesses_) co_return;
+  const bool are_heard = co_await SettleWitnesses(coordinator_->catalog.unfenced, std::move(marks),
+                                                  hears || generation_ != first_generation_);
+  has_heard_witnesses_ |= are_heard;
 }
 
 // Of the cluster whose milestones count. It is 0 if the metadata has teams and no id, as in 0.5.0.
@@ -203,6 +220,7 @@ Task<> RollbackWatch::Spread(pb::Milestone latest, bool awaits_workers) {
     if (!worker.live || !Supersedes(latest, known) || !milestones_held_.contains(TextOf(known))) {
       continue;
     }
+    if (known.cluster() == 0 && !has_heard_witnesses_) continue;
     if (!awaits_workers && MayBeStrained(worker, host_->Now())) continue;
     ++answers->asked;
     telling_.Spawn(Tell(coordinator_->fleet.rpc, worker.peer(), news, answers));
@@ -218,5 +236,7 @@ bool IsWithdrawal(const HttpRequest& request) {
   return request.method == "DELETE" || request.path.ends_with("/cancel") ||
          (request.method != "GET" && request.path.starts_with("/v1/teams/"));
 }
+
+bool RecordsPart(const HttpRequest& request) { return request.path == "/v1/uploads/seal"; }
 
 }  // namespace eshuf

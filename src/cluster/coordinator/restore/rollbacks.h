@@ -3,7 +3,7 @@
 //
 // etcd starts from its disks only once all metadata hosts answer, and its members then have the
 // milestones of those hosts' coordinators in their names. So each coordinator knows them before
-// etcd answers it. If the hosts have gone back whole, only the workers can tell.
+// etcd answers it. If the hosts have gone back whole, only the workers can tell: see witnesses.h.
 #pragma once
 
 #include <cstdint>
@@ -30,10 +30,14 @@ class RollbackWatch {
   // Before a withdrawal is answered. It waits for a few seconds at most, and never throws.
   Task<> AfterWithdrawal();
 
+  // Likewise before a part is confirmed, but only this coordinator's folder is told. The part's
+  // upload may be in older metadata, so that nothing else would show its loss.
+  Task<> AfterPart();
+
  private:
   Task<uint64_t> Generation();
   Task<uint64_t> CheckWithWitnesses();
-  [[nodiscard]] bool HearsWitnesses() const;
+  Task<> NoteWitnesses(std::set<std::string> marks, bool hears);
   [[nodiscard]] std::vector<pb::Milestone> MilestonesOfFolders() const;
   Task<std::optional<Stored<pb::History>>> Check();
   Task<std::optional<uint64_t>> OriginToJudge();
@@ -42,6 +46,7 @@ class RollbackWatch {
   Task<> Spread(pb::Milestone latest, bool awaits_workers);
   Task<> Keep();
   Task<> Witness();
+  Task<> KeepInOwnFolder();
 
   CoordinatorContext* coordinator_;
   Host* host_;
@@ -53,6 +58,7 @@ class RollbackWatch {
   std::optional<Result<uint64_t>> outcome_;
   uint64_t generation_ = 0;
   std::optional<uint64_t> first_generation_;
+  bool began_without_milestones_ = false;  // As after an upgrade from 0.5.0.
   bool has_heard_witnesses_ = false;
   std::set<uint64_t> forced_starts_ended_;
   std::set<std::string> milestones_held_;  // As text: those of the folders at the last check.
@@ -66,5 +72,6 @@ class RollbackWatch {
 };
 
 bool IsWithdrawal(const HttpRequest& request);
+bool RecordsPart(const HttpRequest& request);
 
 }  // namespace eshuf

@@ -1,10 +1,11 @@
 // Finds the caches whose source has changed, is gone or may no longer be read, before a lost worker
-// shows that.
+// shows that. What one coordinator has found is in the metadata, so all know it.
 #pragma once
 
 #include <cstddef>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -30,28 +31,34 @@ struct SourceFindings {
 };
 
 // Each look has workers ask for the sizes and versions of some of each cache's files, and the next
-// goes on with the following ones. So a store is asked only as often as somebody wants to know.
+// goes on with others. So a store is asked only as often as somebody wants to know.
+//
+// The files are dealt to *samples* like cards, so that each sample spans the whole cache.
 class SourceWatch {
  public:
   // It takes a few seconds at most. Slower checks go on, and later looks tell what they have found.
-  // Unless the workers change, a cache rests so long for each file of its last check.
-  Task<SourceFindings> Look(CoordinatorContext& coordinator, Duration rest_for_each_file);
+  // For a rollout, a change of the workers has all files checked, and the cache rests otherwise.
+  Task<SourceFindings> Look(CoordinatorContext& coordinator, bool is_for_rollout);
 
  private:
   struct Watched {
-    int next_file = 0;
-    std::map<int, Error> refusals;    // Of requests, by their first files.
-    Instant ended = Instant::min();   // The last check.
-    int files_checked = 0;            // By that.
-    bool has_doubts = false;          // The latest check lacks some answer.
-    std::optional<uint64_t> seen_in;  // The membership's generation, if the last check had all.
+    int next_sample = 0;
+    std::set<int> unseen;               // The samples that the latest whole pass still lacks.
+    std::optional<uint64_t> passed_in;  // The membership's last generation during that pass.
+    Instant ended = Instant::min();     // The last check.
+    int files_checked = 0;              // By that.
+    std::optional<uint64_t> seen_in;    // The generation, if the last check had all its answers.
     std::optional<TaskGroup> check;
+    bool pass_is_due = false;
     bool is_checking = false;
   };
+  using Answers = std::map<int, Result<>>;  // By sample.
 
-  Task<> CheckInTurn(CoordinatorContext& coordinator, pb::DatasetRecord dataset, Watched& watched);
-  Task<> Check(CoordinatorContext& coordinator, const pb::DatasetRecord& dataset, Watched& watched);
-  Task<> Ask(Fleet fleet, pb::CheckFiles request, int first_file, Watched& watched);
+  Task<> KeepChecking(CoordinatorContext& coordinator, pb::DatasetRecord dataset, Watched& watched,
+                      bool is_for_rollout);
+  Task<bool> Check(CoordinatorContext& coordinator, const pb::DatasetRecord& dataset,
+                   Watched& watched, bool is_for_rollout);
+  Task<> Ask(Fleet fleet, pb::CheckFiles request, int sample, Answers& answers);
 
   Semaphore datasets_{8};
   Semaphore requests_{16};  // So few that even one worker answers all in time.
