@@ -7,6 +7,7 @@
 | bug | severity | fixed in |
 |---|---|---|
 | [The chart could cost spot workers their disks undrained](drains/chart-costs-spot-workers-their-disks.md) | loss | 0.6.0 |
+| [The chart's own steps to stop and to upgrade destroyed datasets](drains/charts-stop-destroys-datasets.md) | loss | 0.6.0 |
 | [Machines that kept leaving took blocks with them](drains/churn-loses-blocks.md) | loss | 0.6.0 |
 | [A drain beside jobs lost blocks to its deadline](drains/drain-beside-jobs-loses-blocks.md) | loss | 0.4.0 |
 | [A drain ended before a returning machine had its copies](drains/drain-ends-as-a-machine-returns.md) | loss | 0.6.0 |
@@ -496,6 +497,7 @@
 | [A coordinator's `/readyz` passed while it could take no job](operating/ready-coordinator-takes-no-job.md) | failure | 0.6.0 |
 | [A requeued Slurm job could not start](operating/requeued-slurm-job.md) | failure | 0.3.0 |
 | [A node that restarts at once after `kill -9` can find its port in use](operating/restart-finds-port-in-use.md) | failure | 0.3.0 |
+| [A rollout of the chart did not wait for a lost host](operating/rollout-passes-a-lost-host.md) | failure | 0.6.0 |
 | [The Slurm script printed port 7400 whatever `--port` said](operating/slurm-script-wrong-port.md) | failure | 0.5.0 |
 | [`cluster up` reported success beside a running cluster of 0.4.0](operating/up-beside-an-earlier-release.md) | failure | 0.5.0 |
 | [An upgrade just after a drain invents a silent machine](operating/upgrade-after-drain-invents-machine.md) | failure | 0.3.0 |

@@ -7,11 +7,11 @@ from pathlib import Path
 
 import pytest
 from one_node import CHART
-from open_bugs import open_bug, the_bug
 
 HELM = shutil.which("helm", path=Path(sys.executable).parent)
 pytestmark = pytest.mark.skipif(not HELM, reason="scripts/test had no micromamba")
 yaml = pytest.importorskip("yaml")
+YEAR_S = 365 * 86400
 
 
 def helm(verb, *settings):
@@ -92,10 +92,29 @@ def test_bad_values_are_refused(setting, named):
     assert (result.returncode, named in result.stderr) == (1, True), result.stderr
 
 
-@open_bug("the pods must start together, and such a StatefulSet rolls past its unready pods")
-def test_a_rollout_waits_for_a_lost_host():
-    """Kubernetes looks at the other pods only under OrderedReady. Budgets do not bind rollouts."""
-    spec = render()["StatefulSet", "my-meta"]["spec"]
-    is_manual = spec.get("updateStrategy", {}).get("type") == "OnDelete"
-    with the_bug():
-        assert is_manual or spec.get("podManagementPolicy") != "Parallel"
+def test_only_the_end_of_its_machine_cuts_a_spot_workers_drain_short(eshuf):
+    pod = pod_of(render("spot.drainSeconds=10"), "spot")
+    [flag] = [each for each in pod["containers"][0]["args"] if "--drain-on-term=" in each]
+    assert pod["terminationGracePeriodSeconds"] >= int(flag.split("=")[1]) >= YEAR_S
+    assert "is required" in eshuf.fail("node", flag)
+
+
+def test_an_uninstall_begins_with_the_spot_pool():
+    objects = render()
+    job = objects["Job", "my-uninstall"]
+    assert job["metadata"]["annotations"]["helm.sh/hook"] == "pre-delete"
+    pod = job["spec"]["template"]["spec"]
+    assert pod["containers"][0]["command"] == ["/chart/before-uninstall", "my-spot"]
+    assert ("RoleBinding", pod["serviceAccountName"]) in objects
+
+
+@pytest.mark.parametrize(("pool", "probe"), [("meta", "meta-ready"), ("workers", "worker-ready")])
+def test_a_pod_may_hold_a_rollout_up_for_as_long_as_its_probe_fails(pool, probe):
+    """Kubernetes rolls a pool whose pods start together past its unready ones."""
+    objects = render()
+    pod = pod_of(objects, pool)
+    command = pod["containers"][0]["lifecycle"]["preStop"]["exec"]["command"]
+    assert command[:2] == ["/chart/before-stop", probe]
+    assert probe in objects["ConfigMap", "my-scripts"]["data"]
+    assert pod["terminationGracePeriodSeconds"] >= YEAR_S
+    assert f"my-{pool}" in objects["Role", "my"]["rules"][0]["resourceNames"]

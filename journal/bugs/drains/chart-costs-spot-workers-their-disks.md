@@ -14,4 +14,4 @@ A `sizeLimit` on the `emptyDir` was rejected: the worker cannot see it, and pass
 
 **Tests.** `tests/kubernetes/test_chart.py` checks the rendered objects. The tester's cases for the first two pass against a real API server. No kubelet has run the ephemeral volumes: the test on one node could not build its image.
 
-**Cost.** Spot workers need a storage class. Nothing stops an operator from evicting all of them at once, and each then has only `spot.drainSeconds`.
+**Cost.** Spot workers need a storage class. Nothing stops an operator from evicting all of them at once, which at first [lost data](charts-stop-destroys-datasets.md).

@@ -50,19 +50,17 @@ workers:
   storageClassName: ""
   # How long a pod may be away for a restart before others replace its copies.
   restartWithin: 10m
-  # How long a pod that is scaled away may take to hand its data over.
+  # How long a pod that is scaled away may take to hand its data over. Its volume stays.
   drainSeconds: 3600
   resources:
     requests: {cpu: "4", memory: 10Gi}
 
 # Workers on machines that may be taken away. Their volumes go with their pods, so they drain
-# whenever they stop.
+# whenever they stop, for as long as that takes or their machine lasts.
 spot:
   replicas: 0
   memory: 8GB
   storage: 500Gi
   storageClassName: ""
-  # A little below the machines' notice.
-  drainSeconds: 100
   resources:
     requests: {cpu: "4", memory: 10Gi}

@@ -212,7 +212,7 @@ void AddNode(CLI::App& app) {
                   "On SIGTERM, drain for at most so long, unless `cluster stop` came first")
       ->type_name("SECONDS")
       ->take_last()  // So that a user's flags can follow those of the unit or the Slurm script.
-      ->transform(WholeNumber(0, kDaySeconds));
+      ->transform(WholeNumber(0, 3650 * kDaySeconds));
   node.add_option("--forget-after", flags->forget_after_seconds,
                   "When a silent worker stops counting, if that is safe (default 1h)")
       ->take_last()

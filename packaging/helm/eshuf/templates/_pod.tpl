@@ -2,22 +2,17 @@
 {{- define "eshuf.pod" -}}
 {{- $release := .chart.Release.Name }}
 {{- $values := .chart.Values }}
-{{- $isMeta := eq .name "meta" -}}
+{{- $isMeta := eq .name "meta" }}
+{{- $isSpot := eq .name "spot" }}
+{{- /* With one copy the cluster can never lose a machine, so /readyz would never pass. */}}
+{{- $probePath := ternary "/healthz" "/readyz" (eq (int $values.copies) 1) }}
+{{- $tenYears := 315360000 -}}
 serviceAccountName: {{ $release }}
 # Kubernetes would add variables such as ESHUF_PORT.
 enableServiceLinks: false
-terminationGracePeriodSeconds: {{ add (.pool.drainSeconds | default 0) 60 }}
-securityContext:
-  runAsNonRoot: true
-  runAsUser: 10001
-  runAsGroup: 10001
-  fsGroup: 10001
-  fsGroupChangePolicy: OnRootMismatch
-  seccompProfile: {type: RuntimeDefault}
-imagePullSecrets: {{ toJson $values.imagePullSecrets }}
-{{- with pick .pool "nodeSelector" "tolerations" "priorityClassName" }}
-{{ toYaml . }}
-{{- end }}
+# A pod stops when that is safe. Only the end of its machine sets it a deadline.
+terminationGracePeriodSeconds: {{ $tenYears }}
+{{ include "eshuf.podSettings" . }}
 {{- if $values.oneForEachNode }}
 affinity:
   podAntiAffinity:
@@ -30,8 +25,7 @@ affinity:
 {{- end }}
 containers:
   - name: eshuf
-    image: {{ required "set `image`: see docs/kubernetes.md" $values.image | quote }}
-    imagePullPolicy: {{ $values.imagePullPolicy }}
+    {{- include "eshuf.containerSettings" .chart | nindent 4 }}
     args:
       - node
       - --coordinators={{ include "eshuf.hosts" .chart }}
@@ -49,7 +43,7 @@ containers:
       - --workers=0
       {{- else }}
       - --memory={{ .pool.memory }}
-      - --drain-on-term={{ int .pool.drainSeconds }}
+      - --drain-on-term={{ ternary $tenYears (int .pool.drainSeconds) $isSpot }}
       {{- end }}
       {{- range .pool.flags }}
       - {{ quote . }}
@@ -57,6 +51,9 @@ containers:
     env:
       - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
       - {name: POD_HOST, value: "$(POD_NAME).{{ include "eshuf.domain" .chart }}"}
+      - name: POD_REVISION
+        valueFrom: {fieldRef: {fieldPath: "metadata.labels['controller-revision-hash']"}}
+      - {name: PROBE_PATH, value: {{ $probePath }}}
       - {name: ESHUF_URL, value: {{ include "eshuf.url" .chart | quote }}}
       {{- range $values.env }}
       - {{ toJson . }}
@@ -72,22 +69,21 @@ containers:
         command: [/chart/meta-ready]
       {{- else }}
       httpGet:
-        # With one copy the cluster can never lose a machine, so /readyz would never pass.
-        path: {{ ternary "/healthz" "/readyz" (eq (int $values.copies) 1) }}
+        path: {{ $probePath }}
         port: reads
         scheme: {{ include "eshuf.scheme" .chart | upper }}
       {{- end }}
-    {{- if eq .name "workers" }}
+    {{- if not $isSpot }}
     lifecycle:
       preStop:
         exec:
-          command: [/chart/before-stop, {{ quote .pool.restartWithin }}]
+          {{- if $isMeta }}
+          command: [/chart/before-stop, meta-ready]
+          {{- else }}
+          command: [/chart/before-stop, worker-ready, {{ quote .pool.restartWithin }}]
+          {{- end }}
     {{- end }}
     resources: {{ toJson .pool.resources }}
-    securityContext:
-      readOnlyRootFilesystem: true
-      allowPrivilegeEscalation: false
-      capabilities: {drop: [ALL]}
     volumeMounts:
       - {name: data, mountPath: /data}
       - {name: tmp, mountPath: /tmp}
@@ -100,7 +96,7 @@ containers:
       - {{ toJson . }}
       {{- end }}
 volumes:
-  {{- if eq .name "spot" }}
+  {{- if $isSpot }}
   # On the node's own disk, the kubelet would evict a full worker without any grace.
   - name: data
     ephemeral:
@@ -116,6 +112,31 @@ volumes:
   {{- range $values.volumes }}
   - {{ toJson . }}
   {{- end }}
+{{- end }}
+
+{{/* What every pod has. It takes the `chart`, and the values of a `pool`. */}}
+{{- define "eshuf.podSettings" -}}
+securityContext:
+  runAsNonRoot: true
+  runAsUser: 10001
+  runAsGroup: 10001
+  fsGroup: 10001
+  fsGroupChangePolicy: OnRootMismatch
+  seccompProfile: {type: RuntimeDefault}
+imagePullSecrets: {{ toJson .chart.Values.imagePullSecrets }}
+{{- with pick .pool "nodeSelector" "tolerations" "priorityClassName" }}
+{{ toYaml . }}
+{{- end }}
+{{- end }}
+
+{{/* What every container has. */}}
+{{- define "eshuf.containerSettings" -}}
+image: {{ required "set `image`: see docs/kubernetes.md" .Values.image | quote }}
+imagePullPolicy: {{ .Values.imagePullPolicy }}
+securityContext:
+  readOnlyRootFilesystem: true
+  allowPrivilegeEscalation: false
+  capabilities: {drop: [ALL]}
 {{- end }}
 
 {{/* The spec of the claim for a pod's data. It takes the values of its pool. */}}
