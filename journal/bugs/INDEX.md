@@ -690,6 +690,7 @@
 | [`--keep-last` let a fork remove the main run's epoch](runs/fork-removes-plain-epoch.md) | loss | 0.5.0 |
 | [`--keep-last` removed the only epoch of another branch](runs/keep-last-removes-another-branch.md) | loss | 0.5.0 |
 | [`--keep-last` removed later epochs for earlier ones](runs/keep-last-removes-later-epochs.md) | loss | 0.3.0 |
+| [Runs whose mixtures began alike removed each other's epochs](runs/mixtures-that-begin-alike.md) | loss | 0.6.0 |
 | [Under a full quota, `epochs` removed an epoch that `keep_last` keeps](runs/quota-removes-kept-epochs.md) | loss | 0.3.0 |
 | [A Python run removed the epochs of other runs](runs/run-removes-another-runs-epoch.md) | loss | 0.5.0 |
 | [Unnamed runs removed each other's epochs](runs/unnamed-runs-remove-each-other.md) | loss | 0.6.0 |

@@ -198,3 +198,24 @@ def test_a_default_name_is_the_same_in_every_release(team, client):
     """Stored jobs have it, and their runs must find them after an upgrade."""
     for spelling in "web", f"{team.name}/web":
         assert client.dry_run(spelling, seed=1)["run"] == "auto:bede83750bf76079"
+
+
+@pytest.mark.parametrize("slow", [0.2, 0.3], ids=["changes", "stays"])
+@pytest.mark.parametrize("kind", ["function", "growing list"])
+def test_runs_whose_mixtures_begin_alike_remove_only_epochs_that_they_asked_for(
+    team, client, kind, slow
+):
+    for count, later in (3, slow), (6, 0.1):
+        known = [{"repeat": [0.3]}]
+        mixture = known.__getitem__ if kind == "function" else known
+        for _ in client.epochs("web", range(count), seed=1, keep_last=2, mixture=mixture):
+            known.append({"repeat": [later]})
+    await_epochs(team, [1, 2, 4, 5])
+
+
+@pytest.mark.parametrize("excluded", [[], [3]])
+def test_a_run_with_a_mixture_function_stays_one_without_its_match(team, client, excluded):
+    run = {"seed": 1, "keep_last": 3, "exclude": {"web": excluded}}
+    for numbers in range(4), range(4, 7):
+        list(client.epochs("web", numbers, mixture=lambda n: {"repeat": [(n + 1) / 100]}, **run))
+    await_epochs(team, [4, 5, 6])

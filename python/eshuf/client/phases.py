@@ -172,9 +172,18 @@ class PhasedSeries(Series):
         self._excluded_by_digest(plan := self._plan_of(number))
         return plan.preview
 
+    def _request_for(self, number: int) -> Fields:
+        """Without a match, the mixtures say which epoch the run goes on from."""
+        if number and not self.inputs and self._fields.get("keep_last"):
+            before = self._fields_for(number - 1) | {"epoch": number - 1, "dry_run": True}
+            self._note_inputs([self._post(before)["input"]])
+        return super()._request_for(number)
+
     def _fields_for(self, number: int) -> Fields:
         plan = self._plan_of(number)
         fields = plan.fields | {"exclude": self._excluded_from(plan), "run": self._run_name()}
+        if fields.get("keep_last"):
+            fields["changes_mixture"] = True
         return fields | {"consumed": None} if number == 0 and self._begins_run else fields
 
     def _run_name(self) -> str:

@@ -226,6 +226,7 @@ class JobApi {
     }
     if (request.consumed_after) preview["consumed_after"] = request.consumed_after->Json();
     if (request.job.keep_last() != 0) {
+      preview["input"] = job.at("input");
       const Jobs::Replaced replaced = co_await jobs_->ReplacedBy(request.job);
       preview.update({{"replaces", TextsOf(replaced.older)}, {"twins", TextsOf(replaced.twins)}});
     }
@@ -406,8 +407,7 @@ class JobApi {
     const JobFilter filter(call.request.query);
     std::vector<StoredJob> jobs;
     for (const auto& [key, job] : *co_await coordinator_->catalog.all_jobs.Read()) {
-      const bool is_shown = caller.admin || job->team() == caller.team.name();
-      if (is_shown && filter.Passes(job.record)) jobs.push_back(job);
+      if (caller.Sees(job.record) && filter.Passes(job.record)) jobs.push_back(job);
     }
     const size_t total = jobs.size();
     std::ranges::sort(jobs, std::greater(), [](const StoredJob& job) {

@@ -171,7 +171,7 @@ bool IsSucceeded(const Record& job, const std::vector<StoredJob>& series) {
     const bool may_continue = HasNamedRun(job) || (!is_old_fork && other->after_request().empty());
     const auto is_continued = [&](const Record* one) { return Continues(*other, *one); };
     const auto is_known = [&](uint64_t id) { return ids.contains(id); };
-    if (!(may_continue && std::ranges::any_of(inputs, is_continued)) &&
+    if (!(may_continue && std::ranges::any_of(inputs | std::views::reverse, is_continued)) &&
         std::ranges::none_of(other->ancestors(), is_known)) {
       continue;
     }

@@ -88,6 +88,7 @@ struct Draft {
   std::string as_written{};  // See SourcesAsWritten.
   std::optional<Consumed> consumed{};
   bool begins_run = true;  // False if its run is known to have other epochs.
+  bool changes_mixture = false;
 };
 
 bool IsPattern(const MixSource& source) {
@@ -125,6 +126,7 @@ Draft ReadFields(const Principal& caller, const nlohmann::json& body, const MixR
   }
   draft.inputs.resize(names.size());
   draft.consumed = ConsumedByDigest(body);
+  draft.changes_mixture = FlagField(body, "changes_mixture") == true;
   std::vector<std::string> short_names = names;
   for (std::string& name : short_names) name = ShortName(name, draft.job.team(), draft.job.team());
   draft.as_written = SourcesAsWritten(short_names, mix);
@@ -141,14 +143,35 @@ Draft ReadFields(const Principal& caller, const nlohmann::json& body, const MixR
 }
 
 Draft ReadBody(const Principal& caller, const nlohmann::json& body) {
-  CheckFields(body,
-              {"datasets",   "seed",     "epoch",         "shards",         "expire_after_seconds",
-               "keep_last",  //
-               "spare",      "repeat",   "weights",       "size",           "records",
-               "max_repeat", "holdout",  "holdout_by",    "only_holdout",   "consumed",
-               "dry_run",    "exclude",  "exclude_parts", "exclude_hashes", "after",
-               "recipe",     "matches",  "run",           "new_sources",    "several_sets",
-               "for_export", "continues"});
+  CheckFields(body, {"datasets",
+                     "seed",
+                     "epoch",
+                     "shards",
+                     "expire_after_seconds",
+                     "keep_last",  //
+                     "spare",
+                     "repeat",
+                     "weights",
+                     "size",
+                     "records",
+                     "max_repeat",
+                     "holdout",
+                     "holdout_by",
+                     "only_holdout",
+                     "consumed",
+                     "dry_run",
+                     "exclude",
+                     "exclude_parts",
+                     "exclude_hashes",
+                     "after",
+                     "recipe",
+                     "matches",
+                     "run",
+                     "new_sources",
+                     "several_sets",
+                     "for_export",
+                     "continues",
+                     "changes_mixture"});
   const MixRequest mix = ReadMixFields(body);
   if (mix.recipe) return ReadFields(caller, WithFieldsOf(*mix.recipe, body), mix);
   return ReadFields(caller, body, mix);
@@ -249,6 +272,7 @@ JobRequest Completed(Draft draft) {
     digests.push_back(digest != 0 ? digest : dataset->id());  // Early releases stored no digest.
   }
   job.set_input(InputOf(digests, mix));
+  if (draft.changes_mixture) job.set_input(InputOfOneEpoch(job.input(), mix, job.epoch()));
   if (draft.consumed) draft.consumed->Add(mix);
   if (IsWorthKeeping(mix)) *job.mutable_mix() = mix;
   for (size_t index = 0; index < draft.inputs.size(); ++index) {

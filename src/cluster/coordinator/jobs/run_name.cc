@@ -65,6 +65,14 @@ uint64_t InputOf(std::span<const uint64_t> digests, const pb::Mixture& mix) {
   return LoadAs<uint64_t>(Sha256(text).data()) | 1;
 }
 
+uint64_t InputOfOneEpoch(uint64_t input, const pb::Mixture& mix, uint64_t epoch) {
+  std::string text = fmt::format("{}-{}\n", IdText(input), epoch);
+  for (int index = 0; index < mix.sources_size(); ++index) {
+    text += fmt::format("{}+{}\n", StartOf(mix, index, epoch), mix.sources(index).repeat());
+  }
+  return LoadAs<uint64_t>(Sha256(text).data()) | 1;
+}
+
 std::string SourcesAsWritten(std::span<const std::string> names, const MixRequest& request) {
   const auto repeats = request.recipe ? RepeatsIn(*request.recipe) : request.repeats;
   return fmt::format("{}\n{}\n{}\n{},{},{}", fmt::join(names, ","), fmt::join(repeats, ","),

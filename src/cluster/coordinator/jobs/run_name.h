@@ -22,6 +22,10 @@ std::vector<uint64_t> ContinuesField(const nlohmann::json& body);
 // jobs have it, so it must never change.
 uint64_t InputOf(std::span<const uint64_t> digests, const pb::Mixture& mix);
 
+// For a run that changes its mixture, whose name tells nothing of its later epochs. Only a job of
+// the same epoch and amounts has this input too, so only jobs that list it count against that one.
+uint64_t InputOfOneEpoch(uint64_t input, const pb::Mixture& mix, uint64_t epoch);
+
 // The datasets or patterns of a request, and how much of each it asks for, as they were written.
 std::string SourcesAsWritten(std::span<const std::string> names, const MixRequest& request);
 
