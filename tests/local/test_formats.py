@@ -313,6 +313,7 @@ def test_the_working_directory_is_filled_by_one_run_at_a_time(eshuf, tmp_path):
     inode = tmp_path.stat().st_ino
     eshuf.run(*command, input=b"a\n", cwd=tmp_path)
     assert sorted(p.name for p in tmp_path.iterdir()) == [
+        ".give-duckdb-the-shards-not-the-folder.json",
         ".huggingface.yaml",
         "_index",
         "_manifest.json",

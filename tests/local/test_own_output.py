@@ -162,10 +162,11 @@ def test_a_folder_with_the_manifests_old_name_opens(cluster, name, tmp_path):
     assert {path: path.read_bytes() for path in out.iterdir()} == files
 
 
+@pytest.mark.parametrize("file", ["a.jsonl", "a.txt"])
 @pytest.mark.parametrize("flags", [[], ["--compress=zstd"]])
-def test_duckdb_never_takes_the_manifest_for_json_lines(cluster, name, tmp_path, flags):
+def test_duckdb_never_takes_the_manifest_for_json_lines(cluster, name, tmp_path, flags, file):
     duckdb = pytest.importorskip("duckdb")
-    source = write_records(tmp_path / "a.jsonl", [b'{"a": 1}\n'] * 9)
+    source = write_records(tmp_path / file, [b'{"a": 1}\n'] * 9)
     cluster.run("dataset", "add", name, source)
     job = cluster.shuffle(name, "--seed=1", "--shards=2")
     (tmp_path / "existing").mkdir()

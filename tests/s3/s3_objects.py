@@ -45,6 +45,9 @@ def add_faults(proxy):
     return {fault for some in faults.values() for fault in some}
 
 
+HIDDEN = [".give-duckdb-the-shards-not-the-folder.json", ".huggingface.yaml"]  # Of finished text.
+
+
 def hidden_names(bucket):
     return [key[key.index("/.") + 1 :] for key in bucket.list_keys() if "/." in key]
 

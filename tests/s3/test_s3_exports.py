@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from open_bugs import state_of, within
-from s3_objects import hidden_names, is_put, lines
+from s3_objects import HIDDEN, hidden_names, is_put, lines
 from s3_server import KEYS, hold
 from token_files import documents, write_megatron
 
@@ -27,7 +27,7 @@ def test_an_export_of_many_shards_goes_on_after_a_refusal(s3_cluster, proxy, buc
     proxy.requests.clear()
     s3_cluster.run("export", job, bucket.url("out"))
     assert sum(method == "PUT" and "shard-" in path for method, path, _ in proxy.requests) < 70
-    assert hidden_names(bucket) == [".huggingface.yaml"]
+    assert hidden_names(bucket) == HIDDEN
     assert_output(bucket.download("out/", tmp_path / "out"), records, 1, shard_count=70)
 
 

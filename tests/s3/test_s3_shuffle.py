@@ -9,7 +9,7 @@ import uuid
 import zlib
 
 import pytest
-from s3_objects import add_faults, fill, hidden_names, is_put, lines, use_credential_process
+from s3_objects import HIDDEN, add_faults, fill, hidden_names, is_put, lines, use_credential_process
 from s3_server import ACCESS_KEY, KEYS, SECRET_KEY, Bucket, hold
 
 from harness import Eshuf, assert_output, wait_until, write_records
@@ -24,7 +24,7 @@ def test_shuffle_reads_and_writes_objects_through_every_fault(eshuf, proxy, buck
     assert any("partNumber=2" in path for _, path, _ in proxy.requests)
     writes = [path for method, path, _ in proxy.requests if method in ("PUT", "POST")]
     assert writes[-1].endswith("/out/_manifest.json")
-    assert hidden_names(bucket) == [".huggingface.yaml"]
+    assert hidden_names(bucket) == HIDDEN
     assert_output(bucket.download("out/", tmp_path / "out"), records, 1, shard_count=2)
     eshuf.run("verify", bucket.url("out"))
 
@@ -322,7 +322,7 @@ def test_a_writer_that_was_killed_while_it_bid_keeps_nobody_out(eshuf, proxy, bu
         writer.kill()
     proxy.meddle = lambda request: None
     eshuf.run(*command)
-    assert hidden_names(bucket) == [".huggingface.yaml"]
+    assert hidden_names(bucket) == HIDDEN
 
 
 @pytest.mark.parametrize("fault", ["unknown error in a success", "nothing in a success"])

@@ -15,6 +15,9 @@ Severity: wrong answer. Fixed in 0.6.0.
 
 **Fix.** A folder of JSON lines has the file `.give-duckdb-the-shards-not-the-folder.json`. Tools that skip `.huggingface.yaml` skip it too, and eshuf never reads it.
 
+**Again.** An independent tester (a model) got the manifest from JSON in the format `lines`. A folder's plan does not know what its lines hold, and a look at the first records would be a guess.
+So every folder of that format has the file too.
+
 **Test.** `test_duckdb_never_takes_the_manifest_for_json_lines` in `tests/local/test_own_output.py`.
 
 **Cost.** One more small file. A folder of an earlier release lacks it, and so does a copy that leaves hidden files out.

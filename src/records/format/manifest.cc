@@ -148,7 +148,7 @@ std::optional<std::string> SourcesText(const pb::Mixture& mix) {
 std::map<std::string_view, std::string> OptionalFiles(const pb::OutputPlan& plan) {
   std::map<std::string_view, std::string> files;
   if (auto text = SourcesText(plan.mix())) files[kSourcesName] = *std::move(text);
-  if (plan.format().extension() == "jsonl") {
+  if (plan.format().extension() == "jsonl" || plan.format().name() == "lines") {
     files[kDuckDbRefusalName] =
         "This is not JSON, so that DuckDB's read_json('DIR') fails rather than take the manifest\n"
         "for the records. Use read_json('DIR/shard-*').\n";

@@ -227,7 +227,8 @@ TEST(OutputDraft, IsRemovedByASignalOrAfterAKillByTheNextDraft) {
     EXPECT_EQ(posix::Names(folder.Path()).size(), 1);
     Lines(5, 1).WriteFolder(path);
     EXPECT_EQ(posix::Names(path),
-              (Names{".huggingface.yaml", "_index", "_manifest.json", "shard-00000.txt"}));
+              (Names{".give-duckdb-the-shards-not-the-folder.json", ".huggingface.yaml", "_index",
+                     "_manifest.json", "shard-00000.txt"}));
     fs::remove_all(folder.Path("out"));
   }
 }
