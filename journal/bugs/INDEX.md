@@ -529,6 +529,7 @@
 | [`load_dataset` dropped backslashes of `csv:backslash`](outputs/load-dataset-drops-backslashes.md) | wrong answer | 0.3.0 |
 | [`load_dataset` gave another folder's records](outputs/load-dataset-gives-another-folder.md) | wrong answer | 0.3.0 |
 | [`load_dataset` of an output failed for most seeds, or changed values](outputs/load-dataset-guesses-types.md) | wrong answer | 0.4.0 |
+| [A profile of `aws login` became another identity](outputs/login-profile-passed-over.md) | wrong answer | 0.6.0 |
 | [A Parquet export took shards of another schema for its own](outputs/parquet-export-keeps-old-schema.md) | wrong answer | 0.3.0 |
 | [A refused rerun left every record twice in a finished folder](outputs/refused-rerun-doubles-a-folder.md) | wrong answer | 0.6.0 |
 | [An interrupted write to S3 left unmarked shards](outputs/s3-interrupt-leaves-shards.md) | wrong answer | 0.3.0 |
@@ -536,6 +537,7 @@
 | [`verify` called good copies bad](outputs/verify-calls-good-copies-bad.md) | wrong answer | 0.6.0 |
 | [`verify` passed a copy with a damaged page checksum](outputs/verify-skips-page-checksums.md) | wrong answer | 0.3.0 |
 | [webdataset ended a shard short with no error](outputs/webdataset-ends-short.md) | wrong answer | 0.3.0 |
+| [A busy issuer of keys ended a read](outputs/busy-issuer-ends-a-read.md) | failure | 0.6.0 |
 | [`cat` failed while holders were only paused](outputs/cat-fails-while-holders-are-paused.md) | failure | 0.3.0 |
 | [Megatron could not open an empty shard](outputs/empty-megatron-shard.md) | failure | 0.5.0 |
 | [A repeated export deleted the sound shards of a folder without `_index`](outputs/export-deletes-sound-shards.md) | failure | 0.3.0 |
@@ -549,6 +551,7 @@
 | [A trainer beside a hung disk could download no shard](outputs/hung-disk-stops-downloads.md) | failure | 0.3.0 |
 | [One worker's hung disk stopped every export](outputs/hung-disk-stops-exports.md) | failure | 0.3.0 |
 | [An export that hung held up jobs and other exports](outputs/hung-export-holds-up-waves.md) | failure | 0.5.0 |
+| [An instance's keys failed without their cause](outputs/instance-keys-refused.md) | failure | 0.6.0 |
 | [A writer that was killed while it bid blocked its S3 folder](outputs/killed-bid-blocks-s3-folder.md) | failure | 0.3.0 |
 | [A killed worker's unfinished file kept an export from ever fitting](outputs/leftover-fills-an-exports-disk.md) | failure | 0.3.0 |
 | [`load_dataset` failed on an epoch with more shards than records](outputs/load-dataset-fails-on-empty-shards.md) | failure | 0.3.0 |
@@ -798,6 +801,7 @@
 | [One revocation ended a coordinator's trail of refusals](teams/revocation-ends-the-trail-of-refusals.md) | failure | 0.6.0 |
 | [Whoever had a signed address could use up its team's rate](teams/signed-address-uses-up-rate.md) | failure | 0.5.0 |
 | [One team's signed addresses crowded out those of all others](teams/signed-addresses-crowd-out.md) | failure | 0.3.0 |
+| [One team's silent issuer of keys held up all teams' loads](teams/silent-issuer-holds-all-loads.md) | failure | 0.6.0 |
 | [One team's throttled store held up other teams](teams/throttled-store-holds-up-other-teams.md) | failure | 0.5.0 |
 | [Parts that waited for their seal swamped etcd](teams/waiting-parts-swamp-etcd.md) | failure | 0.6.0 |
 | [One team's wide tables held up all others](teams/wide-tables-hold-up-teams.md) | failure | 0.3.0 |

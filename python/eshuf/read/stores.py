@@ -13,6 +13,7 @@ from typing import Any, BinaryIO, ClassVar, Protocol, TypeAlias
 
 from eshuf.errors import RefusedError
 from eshuf.net.api import Patience
+from eshuf.read.s3_keys import BusyIssuerError, credentials_of
 from eshuf.read.s3_trouble import trouble_of
 
 _ROTATION_STEP_SECONDS = 30  # Three values change in two steps, one for each try of `read`.
@@ -123,6 +124,7 @@ class S3Store:
                 exceptions.ConnectionError,
                 exceptions.FlexibleChecksumError,
                 urllib3.exceptions.HTTPError,  # botocore lets some through while a body is read.
+                BusyIssuerError,
             ) as error:
                 failure: Exception = error
             except exceptions.ClientError as error:
@@ -231,12 +233,8 @@ def _s3_client(
     import botocore.session
 
     session = botocore.session.Session(profile=profile)
-    # A root's profile has no identity but the one that it names.
-    for source, provider in ("ecscontainer", "container-role"), ("ec2instancemetadata", "iam-role"):
-        if profile and session.get_scoped_config().get("credential_source", "").lower() != source:
-            session.get_component("credential_provider").remove(provider)
     config = botocore.config.Config(max_pool_connections=32, retries={"total_max_attempts": 1})
-    credentials = session.get_credentials() if signs else None
+    credentials = credentials_of(session, is_of_root=bool(profile)) if signs else None
     if credentials is None:
         config = config.merge(botocore.config.Config(signature_version=botocore.UNSIGNED))
     # botocore knows only AWS_DEFAULT_REGION. The program, like the AWS CLI, prefers this one.

@@ -40,12 +40,6 @@ constexpr Duration kThrottlingWorthTelling = 10s;
 // S3 completes no upload that has once had this answer, so that one is as good as gone.
 constexpr std::string_view kMetAnotherWriter = "ConditionalRequestConflict";
 
-// The service works, and asks for fewer requests.
-class Throttled : public Error {
- public:
-  explicit Throttled(const Error& error) : Error(error) {}
-};
-
 struct ProfileKeys {
   KeyCache cache{IssueKeys};
   KeyRotation rotation;
@@ -116,7 +110,7 @@ Error FailureOf(const HttpResponse& response, std::string_view hint) {
 void CheckPosted(const S3Request& request, const HttpResponse& response) {
   const XmlAnswer answer = XmlAnswer::Parse(response.body);
   if (answer.is_error() && TroubleIn(response) == S3Trouble::kThrottled) {
-    throw Throttled(FailureOf(response, ""));
+    throw PassingRefusal(S3Trouble::kThrottled, FailureOf(response, "").what());
   }
   if (!request.query.contains("uploadId")) {
     if (answer.is_error()) throw FailureOf(response, "");
@@ -157,7 +151,9 @@ std::string RegionIn(const HttpResponse& response) {
   const bool keys_in_doubt =
       refusal.status == 400 || refusal.status == 401 || refusal.status == 403;
   const Error passing(ErrorKind::kUnavailable, "{}", FailureOf(refusal, "").what());
-  if (TroubleIn(refusal) == S3Trouble::kThrottled) throw Throttled(passing);
+  if (TroubleIn(refusal) == S3Trouble::kThrottled) {
+    throw PassingRefusal(S3Trouble::kThrottled, passing.what());
+  }
   if (keys_in_doubt && settings.keys.issuers.empty() && rotation.MayBeUnderWay(credentials, now)) {
     throw Error(passing);
   }
@@ -348,13 +344,15 @@ Task<> S3Connection::Repeat(const S3Location& location, std::function<Task<>()> 
     } catch (const Error& error) {
       any_failed = true;
       const std::optional<uint32_t> set = ReadS3Settings(location.Url()).attempts_max;
-      const bool waits =
-          dynamic_cast<const Throttled*>(&error) != nullptr && !set && !TheShared().writes_ended;
+      const auto* const refusal = dynamic_cast<const PassingRefusal*>(&error);
+      const bool is_throttled = refusal != nullptr && refusal->trouble() == S3Trouble::kThrottled;
+      const bool waits = is_throttled && !set && !TheShared().writes_ended;
       if (waits) EndureThrottling(location, error, host_->Now() - begun);
       if (!waits && ++failures == 1) failing_since = host_->Now();
       const bool used_up = set ? failures >= *set : HasTriedEnough(failures, asked - failing_since);
       if (error.kind() != ErrorKind::kUnavailable || used_up ||
-          (failures >= kAttemptsBeforeAnyAnswer && !TheShared().ever_answered)) {
+          (failures >= kAttemptsBeforeAnyAnswer && refusal == nullptr &&
+           !TheShared().ever_answered)) {
         throw Error(error.kind(), "{}: {}{}", location.Url(), error.what(),
                     set && failures >= *set && error.kind() == ErrorKind::kUnavailable
                         ? " (AWS_MAX_ATTEMPTS allows no more)"

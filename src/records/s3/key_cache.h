@@ -2,11 +2,14 @@
 // file.
 #pragma once
 
+#include <condition_variable>
 #include <cstdint>
+#include <exception>
 #include <functional>
 #include <mutex>
 #include <optional>
 #include <string>
+#include <thread>
 #include <utility>
 
 #include "records/s3/settings.h"
@@ -14,7 +17,8 @@
 
 namespace eshuf {
 
-// Any thread may call. Calls block while keys are issued. Times are Unix seconds.
+// Any thread may call. Keys are issued on a thread of the cache's own, so that a caller who waits
+// for them keeps telling its ReadMonitor, which can end the wait. Times are Unix seconds.
 class KeyCache {
  public:
   using Issuer = std::function<IssuedKeys(const S3Settings& settings, int64_t now)>;
@@ -32,15 +36,24 @@ class KeyCache {
   void NoteRefused(const S3Credentials& credentials);
 
  private:
-  void RenewIfDue(const S3Settings& settings, int64_t now);
+  using Lock = std::unique_lock<std::mutex>;
+
+  [[nodiscard]] bool HasKeysAt(int64_t now) const;
+  Lock LockRenewed(const S3Settings& settings, int64_t now);
+  void Renew(const S3Settings& settings, int64_t now);
+  void AwaitRenewal(Lock& lock);
 
   Issuer issue_;
   std::mutex mutex_;
   KeyChain chain_;
   std::optional<IssuedKeys> keys_;
-  std::optional<Error> failure_;  // Of the last renewal.
+  std::exception_ptr failure_;  // Of the last renewal.
   int64_t renewed_at_ = 0;
   int64_t renew_at_ = 0;
+  bool is_renewing_ = false;
+  uint64_t renewals_ = 0;  // That have ended.
+  std::condition_variable renewal_ended_;
+  std::jthread renewer_;
 };
 
 // Keys in a file are often changed one value at a time, and fit together only after the last.

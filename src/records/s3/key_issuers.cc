@@ -92,6 +92,17 @@ void RefuseRoleThatNeedsPerson(const AwsProfile& profile) {
               role, profile.name());
 }
 
+// As for SSO. botocore takes such a session before a credential_process or keys in the config file.
+void RefuseLoginSession(const AwsProfile& profile) {
+  const std::string session = profile.InProfile("login_session");
+  if (session.empty()) return;
+  throw Error(ErrorKind::kDenied,
+              "the AWS settings name the login session of {}, and eshuf takes no keys from `aws "
+              "login`. Use another profile, with `credential_process = aws configure "
+              "export-credentials --format process --profile {}`",
+              session, profile.name());
+}
+
 class ChainReader {
  public:
   explicit ChainReader(const std::string& sts_url) : sts_url_(&sts_url) {}
@@ -111,6 +122,7 @@ class ChainReader {
       chain.issuers.emplace_back(RoleOf(profile, /*with_variables=*/false));
       return chain;
     }
+    if (!has_role && !profile.has_credentials_file_keys()) RefuseLoginSession(profile);
     const std::string command = profile.InProfile("credential_process");
     if (!has_role && !command.empty() && !profile.has_credentials_file_keys()) {
       return {.issuers = {CredentialProcess{command}}};

@@ -2,11 +2,13 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <semaphore>
 
 #include "records/s3/credential_process.h"
 #include "records/s3/key_cache.h"
 #include "records/s3/location.h"
 #include "records/s3/object_writer.h"
+#include "records/s3/read_monitor.h"
 #include "records/s3/settings.h"
 #include "records/s3/signature.h"
 #include "runtime/base/crypto.h"
@@ -163,6 +165,24 @@ TEST_F(KeyCacheTest, RenewsAfterTheClockWasSetBack) {
   fails_ = false;
   EXPECT_EQ(KeyAt(100), "100");
   EXPECT_EQ(KeyAt(99), "100");
+}
+
+TEST(KeyCache, AMonitorEndsTheWaitForASilentIssuer) {
+  std::binary_semaphore may_answer(0);
+  int runs = 0;
+  KeyCache cache([&](const S3Settings&, int64_t) -> IssuedKeys {
+    ++runs;
+    may_answer.acquire();
+    return {.credentials = {.access_key = "late"}};
+  });
+  const S3Settings settings{.keys = {.issuers = {CredentialProcess{"issue"}}}};
+  for (int wait = 0; wait < 2; ++wait) {
+    const ReadMonitor monitor([](Duration) { throw Error(ErrorKind::kUnavailable, "give way"); });
+    EXPECT_THROW(cache.KeysFor(settings, 0), Error);
+  }
+  may_answer.release();
+  EXPECT_EQ(cache.KeysFor(settings, 0).access_key, "late");
+  EXPECT_EQ(runs, 1);
 }
 
 class SettingsTest : public testing::Test {

@@ -20,6 +20,10 @@ namespace {
 // Requests to the store wait meanwhile, so an issuer gets less time than the store does.
 constexpr Duration kTimeout = kS3Timeout / 3;
 
+// While Amazon issues no keys, instances serve overdue ones, and its stores accept those. They
+// count as good for this long, unless a store refuses them.
+constexpr int64_t kOverdueSeconds = 300;
+
 // It is read at each use, since Kubernetes replaces it.
 std::string TokenIn(const std::string& path) {
   std::ifstream file(path);
@@ -63,12 +67,15 @@ std::string Ask(const S3Settings& settings, const Url& url, HttpRequest request)
   if (response.status == 200) return std::move(response.body);
   const Xml xml = XmlAnswer::Parse(response.body).root;
   const std::string code = TextAt(xml, "Error.Code");
-  const S3Trouble trouble = TroubleOf(response.status, code);
-  const bool passes = trouble == S3Trouble::kThrottled || trouble == S3Trouble::kPassing ||
-                      code == "IDPCommunicationError";
-  const ErrorKind kind = passes ? ErrorKind::kUnavailable : ErrorKind::kDenied;
-  if (code.empty()) throw Error(kind, "HTTP status {}", response.status);
-  throw Error(kind, "{:.60}: {:.300}", code, TextAt(xml, "Error.Message"));
+  const S3Trouble trouble =
+      code == "IDPCommunicationError" ? S3Trouble::kPassing : TroubleOf(response.status, code);
+  const std::string reason =
+      code.empty() ? fmt::format("HTTP status {}", response.status)
+                   : fmt::format("{:.60}: {:.300}", code, TextAt(xml, "Error.Message"));
+  if (trouble == S3Trouble::kThrottled || trouble == S3Trouble::kPassing) {
+    throw PassingRefusal(trouble, reason);
+  }
+  throw Error(ErrorKind::kDenied, "{}", reason);
 }
 
 class Asker {
@@ -92,12 +99,12 @@ class Asker {
   // By version 2 of the protocol, which every instance has.
   IssuedKeys operator()(const InstanceMetadata& instance) const {
     return Naming("the instance's metadata at " + instance.url, [&] {
-      const std::string token = AskDirectly("PUT", instance.url + "/latest/api/token",
-                                            {{"x-aws-ec2-metadata-token-ttl-seconds", "300"}});
-      const HttpHeaders headers{{"x-aws-ec2-metadata-token", AsHeader(token)}};
+      const HttpHeaders headers{{"x-aws-ec2-metadata-token", AsHeader(SessionOf(instance))}};
       const std::string roles = instance.url + "/latest/meta-data/iam/security-credentials/";
       const std::string role = boost::trim_copy(AskDirectly("GET", roles, headers));
-      return KeysInJson(AskDirectly("GET", roles + role, headers));
+      IssuedKeys keys = KeysInJson(AskDirectly("GET", roles + role, headers));
+      if (keys.expires <= now_) keys.expires = now_ + kOverdueSeconds;
+      return keys;
     });
   }
 
@@ -110,6 +117,9 @@ class Asker {
   static IssuedKeys Naming(const std::string& issuer, const std::function<IssuedKeys()>& ask) {
     try {
       return ask();
+    } catch (const PassingRefusal& refusal) {
+      throw PassingRefusal(refusal.trouble(),
+                           fmt::format("no keys from {}: {}", issuer, refusal.what()));
     } catch (const Error& error) {
       const bool passes = error.kind() == ErrorKind::kUnavailable;
       throw Error(passes ? error.kind() : ErrorKind::kDenied, "no keys from {}: {}", issuer,
@@ -123,6 +133,21 @@ class Asker {
     const Url url = SplitUrl(text);
     return Ask({.ca_file = settings_->ca_file}, url,
                {.method = method, .path = url.path, .query = url.query, .headers = headers});
+  }
+
+  [[nodiscard]] std::string SessionOf(const InstanceMetadata& instance) const {
+    try {
+      return AskDirectly("PUT", instance.url + "/latest/api/token",
+                         {{"x-aws-ec2-metadata-token-ttl-seconds", "300"}});
+    } catch (const PassingRefusal&) {
+      throw;
+    } catch (const Error& error) {
+      const bool is_silent = error.kind() == ErrorKind::kUnavailable;
+      throw Error(error.kind(), "{} ({})", error.what(),
+                  is_silent ? "a container gets an answer only if the instance's hop limit for "
+                              "metadata is 2 or more"
+                            : "eshuf needs version 2 of that service, with its session tokens");
+    }
   }
 
   [[nodiscard]] IssuedKeys Assume(const AssumedRole& role) const {

@@ -1,4 +1,4 @@
-"""Open bugs of credentials. Every issuer is a stand-in on loopback."""
+"""Issuers of keys that are silent, busy or out of reach. Every issuer is a stand-in on loopback."""
 
 import json
 import subprocess
@@ -6,11 +6,12 @@ import sys
 import threading
 
 import pytest
-from open_bugs import open_bug, the_bug, within
+from open_bugs import within
 from role_services import role_services
 from s3_objects import lines
 from s3_server import ACCESS_KEY, KEYS, SECRET_KEY
 
+from eshuf.read.s3_keys import credentials_of
 from harness import PATIENCE_S, ROOT, Eshuf, Team, wait_until, write_records
 
 
@@ -34,7 +35,6 @@ def as_instance(issuer):
     return {"AWS_EC2_METADATA_DISABLED": "false", "AWS_EC2_METADATA_SERVICE_ENDPOINT": issuer.url}
 
 
-@open_bug("a unit that waits for keys blocks the loop that would give its turn away", strict=False)
 def test_one_teams_silent_issuer_holds_up_no_other_teams_load(start_cluster, bucket, tmp_path):
     silent, asked = tmp_path / "silent", tmp_path / "asked"
     keys = json.dumps({"Version": 1, "AccessKeyId": ACCESS_KEY, "SecretAccessKey": SECRET_KEY})
@@ -72,53 +72,60 @@ credential_process = /bin/sh {write_records(tmp_path / "issuer", [script.encode(
         finally:
             stuck.kill()
             silent.unlink()
-    with the_bug():
-        assert has_loaded
+    assert has_loaded
 
 
-@open_bug("an issuer's 429 counts as a store that has never answered, or as having no keys")
 @pytest.mark.parametrize("reader", ["program", "package"])
-def test_a_read_outlasts_a_busy_issuer(issuer, folder, reader):
-    eshuf = Eshuf(**as_container(issuer), PYTHONPATH=str(ROOT / "python"))
+@pytest.mark.parametrize("role", [as_container, as_instance])
+def test_a_read_outlasts_a_busy_issuer(issuer, folder, reader, role):
+    eshuf = Eshuf(**role(issuer), PYTHONPATH=str(ROOT / "python"))
     command = [eshuf.binary, "verify", folder]
     if reader == "package":
         pytest.importorskip("botocore")
         command = [sys.executable, "-c", f"import eshuf; [*eshuf.open_folder({folder!r})]"]
     subprocess.run(command, env=eshuf.environment, check=True)
     issuer.failures = [(429, "Throttling")] * 8
-    with the_bug():
-        assert subprocess.run(command, env=eshuf.environment, timeout=PATIENCE_S).returncode == 0
+    assert subprocess.run(command, env=eshuf.environment, timeout=PATIENCE_S).returncode == 0
 
 
-@open_bug("a profile with `login_session` is passed over, as if it named no identity")
 def test_a_login_profile_never_becomes_the_containers_role(issuer, folder, tmp_path):
     profile = b"[profile me]\nlogin_session = arn:aws:iam::123456789012:user/me\n"
     write_records(tmp_path / ".aws/config", [profile])
-    Eshuf(**as_container(issuer), AWS_PROFILE="me").attempt("verify", folder)
-    with the_bug():
-        assert not issuer.asked
+    eshuf = Eshuf(**as_container(issuer), AWS_PROFILE="me", PYTHONPATH=str(ROOT / "python"))
+    assert "export-credentials --format process --profile me" in eshuf.fail("verify", folder)
+    pytest.importorskip("botocore")
+    before_login = "import botocore.credentials as c; c.LoginProvider.load = lambda _: None"
+    command = [sys.executable, "-c", f"{before_login}; import eshuf; eshuf.open_folder({folder!r})"]
+    assert (
+        b"aws login" in subprocess.run(command, env=eshuf.environment, capture_output=True).stderr
+    )
+    assert not issuer.asked
 
 
-@open_bug("keys that are past their expiry are refused without asking the store")
 def test_an_instances_overdue_keys_are_tried(issuer, folder):
     """During an outage of the issuer, instances serve such keys and the stores accept them."""
     eshuf = Eshuf(**as_instance(issuer))
     eshuf.run("verify", folder)
     issuer.seconds = -600
-    with the_bug():
-        eshuf.run("verify", folder)
+    eshuf.run("verify", folder)
 
 
-@pytest.mark.large
-@open_bug("a request for a session token that gets no answer is reported like any other")
 def test_a_hop_limit_is_named_as_the_cause_of_missing_keys(issuer, folder, monkeypatch):
     """A hop limit of 1 drops the answer to a container's PUT."""
-    eshuf, ended = Eshuf(**as_instance(issuer)), threading.Event()
+    eshuf, ended = Eshuf(**as_instance(issuer), AWS_MAX_ATTEMPTS="1"), threading.Event()
     eshuf.run("verify", folder)
     monkeypatch.setattr(issuer.RequestHandlerClass, "do_PUT", lambda request: ended.wait())
     try:
         errors = eshuf.fail("verify", folder)
     finally:
         ended.set()
-    with the_bug():
-        assert "hop limit" in errors
+    assert "hop limit" in errors
+
+
+def test_a_proxys_error_in_place_of_an_instance_leaves_requests_unsigned(issuer, monkeypatch):
+    session = pytest.importorskip("botocore.session")
+    for name, value in as_instance(issuer).items():
+        monkeypatch.setenv(name, value)
+    issuer.failures = [(503, "")] * 8
+    assert credentials_of(session.Session(), is_of_root=False) is None
+    assert issuer.asked
