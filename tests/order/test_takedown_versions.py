@@ -126,10 +126,13 @@ def test_a_resume_after_a_takedown_in_mid_epoch_is_told_how_to_go_on(lab, earlie
     bookmark.load_state_dict(saved)
     grown = [*(earlier or []), epoch.locate(150, 151)[0]["exclusion"]]
     [moved] = lab.client.epochs("web", [0], seed=SEED, exclude=grown, match=bookmark.match)
+    lab.client.submit("web", seed=SEED, exclude=earlier).remove()
     with pytest.raises(ValueError, match=r'excluded now.*after="JOB:100"'):
         list(bookmark.follow(Batches(moved, 100, tail="drop")))
-    job = lab.client.submit("web", seed=SEED, exclude=earlier).name
-    rest = lab.client.submit("web", seed=SEED, epoch=1, after=f"{job}:100", exclude=grown).wait()
+    (job := lab.client.submit("web", seed=SEED, exclude=earlier)).wait()
+    rest = lab.client.submit(
+        "web", seed=SEED, epoch=1, after=f"{job.name}:100", exclude=grown
+    ).wait()
     assert sorted([*seen, *rest, epoch[150]]) == sorted(epoch)
 
 

@@ -22,6 +22,7 @@ from eshuf.newer_typing import Unpack
 from eshuf.read.cluster_epoch import ClusterEpoch, Reshuffle, Summary
 from eshuf.read.epoch import Epoch, Origin, holds_parquet, holds_tokens
 from eshuf.read.prefetch import start
+from eshuf.read.takedowns import differs_only_by_takedown
 
 _POLL_SECONDS = 20
 _ANSWER_SECONDS = 5
@@ -255,17 +256,26 @@ class Client:
         """The job may expire at any time, or another run with the same name may push it out."""
         reopen = partial(self._open_with_match, series, number)
         match, is_new = series.match_of(number)
-        growth = partial(series.growth, number)
+        calls = partial(series.growth, number), self._before_takedown
         while True:
             name = self._submit_within_quota(series, number)
             match = match and match | {"inputs": series.inputs}
             origin = (
-                Origin(series.names, match, is_new, reopen, series.given, growth) if match else None
+                Origin(series.names, match, is_new, reopen, series.given, *calls) if match else None
             )
             job = Job(self._api, name, origin)
             with contextlib.suppress(NotFoundError):
                 job._await_commit()
                 return job, job._open(partial(self._reshuffle, series, number))
+
+    def _before_takedown(self, status: Fields) -> Iterator[Epoch]:
+        wanted = {"team": status["team"], "dataset": status["dataset_ids"][0], "state": "committed"}
+        query = urllib.parse.urlencode(wanted | {"limit": 2**32})
+        for listed in json.loads(self._api.call(f"/v1/jobs?{query}"))["jobs"]:
+            if (listed["seed"], listed["epoch"]) == (status["seed"], status["epoch"]):
+                with contextlib.suppress(NotFoundError):
+                    if differs_only_by_takedown((job := self.job(listed["job"])).status(), status):
+                        yield job._open()
 
     def _open_with_match(self, series: Series, number: int, match: Match) -> Epoch:
         series.resume(match, number)

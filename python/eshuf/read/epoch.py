@@ -21,6 +21,7 @@ from eshuf.read.records_crc import records_crc
 from eshuf.read.runs import Runs
 from eshuf.read.samples import Batch
 from eshuf.read.sources import Sources, WithSources
+from eshuf.read.takedowns import Numbers, moved_position
 
 if TYPE_CHECKING:
     from eshuf.read.packed import Packed, TooLong
@@ -64,6 +65,8 @@ class Origin(NamedTuple):
     reopen: Callable[[Match], "Epoch"]  # The same request's epoch, with another match.
     given: Match | None = None
     growth: Callable[[int, str], float] | None = None  # As `Epoch.growth`.
+    # For a job's status, the stored epochs that are the same but for fewer exclusions.
+    before_takedown: Callable[[dict[str, Any]], Iterator["Epoch"]] | None = None
 
 
 class Epoch(ABC):
@@ -130,6 +133,16 @@ class Epoch(ABC):
         own = self._origin
         if own and saved not in (own.match, own.given) and are_of_one_run(saved, own.match):
             self.__dict__ = own.reopen(saved).__dict__
+
+    def after_takedown(self, digest: str, position: int) -> int | None:
+        """Where that position of the epoch with that digest is now, if this is the same epoch with
+        more exclusions. None also if the cluster no longer has the other."""
+        if find := self._origin and self._origin.before_takedown:
+            for earlier in find(json.loads(self._ask_job(""))):
+                if earlier.digest == digest:
+                    both = (Numbers(len(each), each._read_numbers) for each in (earlier, self))
+                    return moved_position(position, *both)
+        return None
 
     def growth(self, number: int, unit: str) -> float:
         """How many times as many "records" or "bytes" the run's later epoch is expected to have."""

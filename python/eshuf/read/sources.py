@@ -41,6 +41,9 @@ class WithSources(Derived):
     def names(self) -> list[str]:
         return self._base.sources.names
 
+    def after_takedown(self, digest: str, position: int) -> int | None:
+        return self._base.after_takedown(digest, position)
+
     def read_batches(self, runs: Runs, size: int) -> Iterator[SourcedBatch]:
         both = self._base.read_batches(runs, size), self._base.read_sources(runs, size)
         return itertools.starmap(SourcedBatch, zip(*both, strict=True))

@@ -151,8 +151,10 @@ class Batches:
         return place.manifest == self.epoch.digest or place.order == self.epoch.order
 
     def position_of(self, place: Place) -> int:
-        """Raises ValueError unless the place is in this epoch."""
+        """Raises ValueError unless the place is in this epoch, or was before a takedown."""
         if not self.has(place):
+            if (moved := self.epoch.after_takedown(place.manifest, place.consumed)) is not None:
+                return moved
             raise ValueError(
                 f"the state is of the manifest {place.manifest}, not of this epoch's, "
                 f"{self.epoch.digest}: the data, seed, epoch or sequences differ"
@@ -168,10 +170,11 @@ class Batches:
         if place.match and place.match.get("digests") not in ({}, own.get("digests")):
             return ". If a pattern has matched anew, give `epochs` the `match`"
         return (
-            ". If more records are excluded now, positions have moved. Finish this epoch with the "
-            "earlier exclusions. Or leave the records out at once: give `submit` the next epoch "
-            f'number, the new exclusions and after="JOB:{place.consumed}", where JOB is the '
-            "state's job. For sequences, `stop_at` gives that position"
+            ". If more records are excluded now, positions have moved. Those of sequences or "
+            "packed rows cannot be followed, nor any once the state's job is removed. Finish this "
+            "epoch with the earlier exclusions. Or leave the records out at once: give `submit` "
+            f'the next epoch number, the new exclusions and after="JOB:{place.consumed}", where '
+            "JOB is the state's job. For sequences, `stop_at` gives that position"
         )
 
     def read(self, consumed: int | None = None, every: int = 1) -> Iterator[Batch]:

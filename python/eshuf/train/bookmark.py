@@ -178,6 +178,8 @@ class Bookmark:
         if number != own.number:
             return batches.place(0, number)
         start = batches.place(own.consumed and batches.position_of(own), number)
+        if own.consumed and not batches.has(own):  # A takedown has moved the same place.
+            own = self._place = start
         if not batches.count(start.consumed):
             self._spent = own
         return start
