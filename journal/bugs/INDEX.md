@@ -510,6 +510,7 @@
 | [`health` took over two seconds each time, long after an overload](operating/health-waits-beside-large-jobs.md) | minor | 0.3.0 |
 | [A worker whose disk hung ignored SIGTERM](operating/hung-worker-ignores-sigterm.md) | minor | 0.3.0 |
 | [A node of another release was not counted among the versions](operating/other-release-is-not-counted.md) | minor | 0.5.0 |
+| [`status` hid exclusions and an expiry, and `jobs` hid shared jobs](operating/status-hides-takedowns.md) | minor | 0.6.0 |
 | [`cluster up` could return before a restarted worker ran](operating/up-returns-before-worker.md) | minor | 0.3.0 |
 
 ## outputs
@@ -581,6 +582,7 @@
 | [An HTTP download stays with a slow worker](outputs/download-stays-with-slow-worker.md) | minor | open |
 | [SIGUSR1 and other signals left a draft behind](outputs/draft-stays-after-other-signals.md) | minor | 0.3.0 |
 | [A repeated export left a wrong card](outputs/export-mends-card-wrongly.md) | minor | 0.3.0 |
+| [A refused export named a path that does not exist](outputs/export-names-a-marked-path.md) | minor | 0.6.0 |
 | [An export beside hanging disks waited for two more minutes](outputs/export-renews-its-patience.md) | minor | 0.6.0 |
 | [A killed draft stayed if its folder was made before the repeat](outputs/killed-draft-stays.md) | minor | 0.3.0 |
 | [Python waited 25 s for a committed epoch beside a frozen coordinator](outputs/long-poll-to-a-frozen-coordinator.md) | minor | 0.6.0 |
@@ -756,6 +758,7 @@
 | [A run that was resumed with a new takedown lost its match](runs/takedown-loses-the-match.md) | failure | 0.5.0 |
 | [A run's list was refused once an epoch left out one of its sources](runs/takedown-names-a-dropped-source.md) | failure | 0.6.0 |
 | [A broken recipe was only called "not a recipe"](runs/broken-recipe-hides-its-cause.md) | minor | 0.5.0 |
+| [Empty keys fell on one side of a holdout without a word](runs/empty-keys-held-out.md) | minor | 0.6.0 |
 | [Lists from Windows got messages that hid the cause](runs/exclusion-lists-from-windows.md) | minor | 0.5.0 |
 | [A small holdout by content with a huge repeat took minutes on a cluster](runs/holdout-by-content-huge-repeat.md) | minor | 0.3.0 |
 | [After a takedown, a run keeps its old epochs](runs/takedown-keeps-old-phases.md) | minor | 0.5.0 |
@@ -960,4 +963,5 @@
 | [Under Accelerate, persistent loader workers piled up](trainers/accelerate-workers-pile-up.md) | minor | 0.3.0 |
 | [Long packed rows took gigabytes](trainers/packed-rows-take-gigabytes.md) | minor | 0.6.0 |
 | [Persistent workers piled up](trainers/persistent-workers-pile-up.md) | minor | 0.3.0 |
+| [Records that were cut before their answers trained on nothing](trainers/records-cut-before-their-answers.md) | minor | 0.6.0 |
 | [The tutorial said that nothing repeats, and padded the tail](trainers/tutorial-denies-padding.md) | minor | 0.3.0 |

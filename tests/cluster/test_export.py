@@ -8,8 +8,9 @@ import re
 import subprocess
 
 import pytest
+from small_jobs import add
 
-from harness import Team, assert_output, flip_a_bit, logged, wait_until, write_records
+from harness import Team, add_team, assert_output, flip_a_bit, logged, wait_until, write_records
 
 RECORDS = [b"%d\n" % number for number in range(100)]
 
@@ -96,7 +97,8 @@ def test_many_exports_to_one_folder_all_end_well(cluster, name, tmp_path):
     exports = [cluster.start("export", job, out) for _ in range(16)]
     assert [export.wait() for export in exports] == [0] * 16
     assert_output(out, RECORDS, 1, shard_count=20)
-    assert [path.name for path in out.glob(".*")] == [".huggingface.yaml"]
+    hidden = [".give-duckdb-the-shards-not-the-folder.json", ".huggingface.yaml"]
+    assert sorted(path.name for path in out.glob(".*")) == hidden
 
 
 def test_a_lost_index_costs_no_sound_shard(cluster, name, tmp_path):
@@ -146,3 +148,13 @@ def test_an_epoch_for_export_keeps_neighbouring_segments_together(start_cluster,
     cluster.up()
     cluster.run("export", job, tmp_path / "out")
     assert_output(tmp_path / "out", records, 2, shard_count=5, extension="bin")
+
+
+def test_a_refused_export_names_the_folder_as_it_is(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=1)
+    folder = write_records(tmp_path / "root/epoch/notes.txt", [b"mine\n"]).parent
+    team = add_team(cluster, "a")
+    cluster.run("team", "set", "a", "--root", folder.parent)
+    errors = team.fail("export", team.shuffle(add(team, tmp_path, "web")), folder)
+    assert f" {folder}: the output folder is not empty" in errors
+    assert "resolved:" not in errors

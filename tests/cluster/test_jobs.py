@@ -1,6 +1,7 @@
 """Jobs from submission to removal, also while coordinators and the metadata store fail."""
 
 import json
+import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -8,7 +9,7 @@ import pytest
 from restoring import restore_and_confirm
 from small_jobs import LARGE, RECORDS, add, assert_reads
 
-from harness import wait_until, write_records
+from harness import add_team, wait_until, write_records
 
 
 def owners(cluster):
@@ -316,3 +317,29 @@ def test_lost_metadata_deletes_nothing_and_a_backup_brings_it_back(start_cluster
     assert_reads(cluster, job, 1)
     answer = cluster.request("GET", "/v1/jobs", headers={"Authorization": f"Bearer {token}"})
     assert answer.status == 200
+
+
+def test_status_tells_of_exclusions_and_of_an_expiry(cluster, name, tmp_path):
+    takedown = write_records(tmp_path / "takedown", [f"{name}:{n}\n".encode() for n in range(137)])
+    flags = ["--seed=1", "--repeat=0.5", "--exclude", takedown, "--expire-after=7d"]
+    job = cluster.shuffle(add(cluster, tmp_path, name), *flags, "--keep-last=3")
+    status = cluster.run("status", job).decode()
+    expires = time.gmtime(cluster.json("status", job)["expires"])
+    assert re.search(time.strftime("expires +%F %T UTC", expires), status)
+    assert "until 3 later" in status
+    for text in status, cluster.run("submit", name, *flags, "--dry-run").decode():
+        assert re.search("EXCLUDED\n.* 137\n", text)
+
+
+def test_a_shared_job_is_listed_for_the_team_that_got_it(cluster, name, tmp_path):
+    def listed(team, *filters):
+        return [job["job"] for job in team.json("jobs", *filters)["jobs"]]
+
+    owner, reader, other = (add_team(cluster, f"{name}-{each}") for each in "abc")
+    job = owner.shuffle(add(owner, tmp_path, "web"))
+    owner.shuffle("web", seed=2)
+    owner.run("share", "job", job, reader.name)
+    assert listed(reader) == listed(reader, "--team", owner.name) == [job]
+    assert listed(reader, "--team", reader.name) == listed(other) == []
+    owner.run("unshare", "job", job, reader.name)
+    assert listed(reader) == []

@@ -202,3 +202,19 @@ def test_the_largest_records_fit_the_smallest_workers(start_cluster, tmp_path):
     expected = mix_reference.mix([source], "7", holdout="0.5", holdout_by="column:text")
     same = cluster.run("cat", job) == b"".join(expected)
     assert same
+
+
+@pytest.mark.parametrize("flags", [[], ["--only-holdout"], ["--repeat=0.5"]], ids=str)
+@pytest.mark.parametrize("empty", [0, 1000])
+def test_a_holdout_does_not_take_all_empty_keys_in_silence(cluster, name, tmp_path, empty, flags):
+    rows = ({"url": "" if n < empty else f"https://example.org/{n}", "n": n} for n in range(2000))
+    path = write_records(tmp_path / "a.jsonl", [f"{json.dumps(row)}\n".encode() for row in rows])
+    cluster.run("dataset", "add", name, path)
+    flags = ["--seed=1", "--holdout=0.1", "--holdout-by=column:url", *flags]
+    for command in (
+        ["shuffle", path, "-o", tmp_path / "out", "--json"],
+        ["shuffle", path, "-o", tmp_path / "plain"],
+        ["submit", name, "--wait"],
+    ):
+        result = cluster.attempt(*command, *flags)
+        assert (result.returncode, "such as an empty one" in result.stderr) == (0, empty > 0)

@@ -3,6 +3,7 @@
 import itertools
 import pickle
 import tracemalloc
+import warnings
 
 import pytest
 from chats import chats, pa, pq, shuffled_rows
@@ -159,3 +160,17 @@ def test_a_batch_builds_only_some_rows_of_its_window(eshuf, tmp_path, monkeypatc
         tracemalloc.stop()
     assert firsts == [record["input_ids"][0] for record in epoch]
     assert peak < 1500 * 200 * 8
+
+
+@pytest.mark.parametrize(("column", "no_loss"), [("loss_mask", 0), ("labels", -100)])
+def test_records_that_are_cut_before_their_answers_are_refused(eshuf, tmp_path, column, no_loss):
+    prompts = [36] * 10 + [20] * 6
+    rows = [{"input_ids": [1] * 40, column: [no_loss] * n + [1] * (40 - n)} for n in prompts]
+    epoch = shuffled_rows(eshuf, tmp_path, rows)
+    with pytest.raises(ValueError, match=f"16 of 16 records train on nothing.*{column}"):
+        epoch.packed(20, too_long="cut")
+    with pytest.warns(UserWarning, match="10 of 16 records train on nothing") as warned:
+        epoch.packed(36, too_long="cut")
+    assert warned[0].filename == __file__
+    with warnings.catch_warnings(action="error"):
+        assert len(epoch.packed(37, too_long="cut")) == len(epoch.packed(40, too_long="cut")) == 16

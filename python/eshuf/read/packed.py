@@ -1,6 +1,7 @@
 """Whole records of Parquet's lists, packed into rows of one length, for fine-tuning."""
 
 import itertools
+import warnings
 from collections.abc import Iterator, Sequence
 from typing import Any, Literal, NamedTuple, Protocol, get_args
 
@@ -17,6 +18,7 @@ from eshuf.read.token_rows import Columns, cu_seqlens_of, position_ids_of, recut
 TooLong = Literal["refuse", "cut"]
 
 IGNORED_LABEL = -100  # As PyTorch's cross entropy has it.
+MASKS = "loss_mask", "completion_mask", "assistant_masks", "attention_mask"
 _RECORDS_A_SCAN = 1024
 _TOKENS_A_PIECE = 1 << 20  # Of the rows that are built at once, at 8 bytes for each column.
 
@@ -108,9 +110,12 @@ class Packed(Derived):
 
     def _packing(self) -> Packing:
         if self.epoch.digest not in self._packings:
-            tables = self._tables(0, len(self.epoch), _RECORDS_A_SCAN)
-            parts = map(self._checked_lengths, itertools.count(0, _RECORDS_A_SCAN), tables)
-            lengths = np.concatenate([np.zeros(0, np.int32), *parts])
+            parts, emptied = [np.zeros(0, np.int32)], 0
+            for number, table in enumerate(self._tables(0, len(self.epoch), _RECORDS_A_SCAN)):
+                parts.append(self._checked_lengths(number * _RECORDS_A_SCAN, table))
+                emptied += self._count_emptied(table)
+            self._tell_of_emptied(emptied)
+            lengths = np.concatenate(parts)
             self._packings[self.epoch.digest] = pack(lengths, self.length, self._window)
         return self._packings[self.epoch.digest]
 
@@ -139,6 +144,33 @@ class Packed(Derived):
             advice = 'Take longer rows, or give too_long="cut" to leave out the rest'
             refuse(lengths > self.length, f"has more than {self.length} tokens. {advice}")
         return np.asarray(np.minimum(lengths, self.length), np.int32)
+
+    def _loss_columns(self) -> dict[str, int]:
+        """Each with the value by which it takes a token's loss away."""
+        known = dict.fromkeys(MASKS, 0) | {"labels": IGNORED_LABEL}
+        return {name: value for name, value in known.items() if name in self._types}
+
+    def _count_emptied(self, table: pa.Table) -> int:
+        """The records that have tokens with a loss, but only after the cut."""
+        if self._too_long != "cut" or not (columns := self._loss_columns()):
+            return 0
+        lengths = pc.list_value_length(table[next(iter(columns))]).to_numpy()
+        long = np.flatnonzero(lengths > self.length)
+        values = {name: pc.list_flatten(table[name].take(long)).to_numpy() for name in columns}
+        has_loss = np.all([values[name] != none for name, none in columns.items()], axis=0)
+        records = np.split(has_loss, lengths[long].cumsum()[:-1])
+        return sum(bool(each.any() and not each[: self.length].any()) for each in records)
+
+    def _tell_of_emptied(self, count: int) -> None:
+        text = (
+            f"{count} of {len(self.epoch)} records train on nothing once they are cut to "
+            f"{self.length} tokens, as their {' and '.join(self._loss_columns())} show. Take "
+            "longer rows"
+        )
+        if count and count == len(self.epoch):
+            raise ValueError(text)
+        if count:
+            warnings.warn(text, stacklevel=5)
 
     def read_batches(self, runs: Runs, size: int) -> Iterator[PackedBatch]:
         for *columns, segment_ids, numbers in recut(self._read_windows(runs), size, overlap=0):

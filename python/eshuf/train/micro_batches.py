@@ -7,12 +7,10 @@ from typing import Any
 import torch
 
 from eshuf.read.epoch import Epoch
-from eshuf.read.packed import IGNORED_LABEL, PackedBatch
+from eshuf.read.packed import IGNORED_LABEL, MASKS, PackedBatch
 from eshuf.read.parquet_values import rows_of
 from eshuf.read.samples import Batch
 from eshuf.read.sequences import TokenBatch
-
-_MASKS = "loss_mask", "completion_mask", "assistant_masks", "attention_mask"
 
 # FlashAttention and convolutions find the records by these, and other attention by the positions.
 BOUNDS = "cu_seq_lens_q", "cu_seq_lens_k", "max_length_q", "max_length_k", "seq_idx"
@@ -25,10 +23,10 @@ def causal_lm_inputs(batch: TokenBatch | PackedBatch) -> dict[str, Any]:
     if isinstance(batch, TokenBatch):
         return {"input_ids": torch.from_numpy(batch.inputs), "labels": torch.tensor(batch.inputs)}
     columns = {name: torch.from_numpy(column) for name, column in batch.columns.items()}
-    if "input_ids" not in columns or columns.keys() - {"input_ids", "labels", *_MASKS}:
+    if "input_ids" not in columns or columns.keys() - {"input_ids", "labels", *MASKS}:
         raise ValueError(
             f"the packed columns are {[*columns]}, and only input_ids with labels or any of "
-            f"{[*_MASKS]} have a known meaning: choose others with `columns`, or give a collate_fn"
+            f"{[*MASKS]} have a known meaning: choose others with `columns`, or give a collate_fn"
         )
     positions = torch.from_numpy(batch.position_ids())
     records = (positions == 0).cumsum(1) - 1
@@ -36,7 +34,7 @@ def causal_lm_inputs(batch: TokenBatch | PackedBatch) -> dict[str, Any]:
         order = (2 * records + (columns["attention_mask"] == 0)).argsort(dim=1, stable=True)
         columns = {name: column.gather(1, order) for name, column in columns.items()}
     has_loss = (positions > 0) & torch.from_numpy(batch.segment_ids > 0)
-    for name in columns.keys() & _MASKS:
+    for name in columns.keys() & MASKS:
         has_loss &= columns[name] != 0
     labels = columns.get("labels", columns["input_ids"]).where(has_loss, IGNORED_LABEL)
     # With a cache or an attention mask, a model would not look for records in the positions.

@@ -200,6 +200,11 @@ void ShowStatus(const Json& job) {
        TextAt(job, "copies") +
            (job.value("all_copies", false) ? ", and all exist" : " wanted, and not all exist")}};
   if (job.contains("run")) rows.push_back({"run", job["run"]});
+  if (job.contains("keep_last")) {
+    rows.push_back({"kept", fmt::format("until {} later epoch(s) of its run have committed",
+                                        TextAt(job, "keep_last"))});
+  }
+  if (job.contains("expires")) rows.push_back({"expires", UtcTime(job["expires"])});
   if (job.contains("tokens")) rows.push_back({"tokens", TextAt(job, "tokens")});
   if (const auto pace = job.find("pace"); pace != job.end()) {
     rows.push_back(

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
@@ -73,17 +74,33 @@ void PrintSources(const nlohmann::json& report, std::FILE* to) {
   const std::string about = report.value("estimated", false) ? "about " : "";
   std::vector<std::vector<std::string>> rows = {{"SOURCE", "REPEAT", "RECORDS", "SIZE", "SHARE"}};
   if (report.contains("tokens")) rows.back().emplace_back("TOKENS");
+  const bool excludes = std::ranges::any_of(
+      report.at("sources"), [](const nlohmann::json& each) { return each.contains("excluded"); });
+  if (excludes) rows.back().emplace_back("EXCLUDED");
   for (const nlohmann::json& source : report.at("sources")) {
     rows.push_back({source.at("name"), fmt::to_string(source.at("repeat").get<double>()),
                     about + source.at("records").dump(), about + FormatSize(source.at("bytes")),
                     fmt::format("{:.3g}%", 100 * source.at("share").get<double>())});
     if (source.contains("tokens")) rows.back().push_back(about + source.at("tokens").dump());
+    if (excludes) rows.back().push_back(std::to_string(source.value("excluded", uint64_t{0})));
   }
   PrintTable(rows, to);
   if (!report.contains("holdout")) return;
   fmt::print(to, "{} the held-out {:.9g}% of each source, by {}.\n",
              report.at("only_holdout") == true ? "It takes only" : "It leaves out",
              100 * report.at("holdout").get<double>(), report.value("holdout_by", "position"));
+  WarnOfUnevenHoldout(report);
+}
+
+void WarnOfUnevenHoldout(const nlohmann::json& report) {
+  for (const nlohmann::json& source : report.at("sources")) {
+    if (!source.contains("records_expected")) continue;
+    fmt::print(stderr,
+               "eshuf: the holdout is far from its share: {:?} gave {} records, and about {} were "
+               "expected. Many may have one key, such as an empty one, and so fall on one side\n",
+               source.at("name").get<std::string>(), source.at("records").dump(),
+               source.at("records_expected").dump());
+  }
 }
 
 }  // namespace eshuf

@@ -18,4 +18,7 @@ nlohmann::json MixFields(const MixRequest& request);
 // Prints what ReportSources has put in `report`.
 void PrintSources(const nlohmann::json& report, std::FILE* to = stdout);
 
+// On standard error. PrintSources does that too.
+void WarnOfUnevenHoldout(const nlohmann::json& report);
+
 }  // namespace eshuf

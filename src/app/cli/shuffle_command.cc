@@ -96,7 +96,11 @@ void PrintJson(const LocalShuffleResult& result, const std::string& output, doub
       json[fmt::format("{}_skipped", field)] = nullptr;
     }
   }
-  if (!result.sources.empty()) json.update(ReportOf(result));
+  if (!result.sources.empty()) {
+    const nlohmann::json report = ReportOf(result);
+    WarnOfUnevenHoldout(report);
+    json.update(report);
+  }
   fmt::print("{}\n", json.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
 }
 

@@ -1,6 +1,9 @@
 #include "records/order/mix_report.h"
 
+#include <algorithm>
+#include <cmath>
 #include <nlohmann/json.hpp>
+#include <optional>
 
 #include "records/order/mixture.h"
 
@@ -8,6 +11,22 @@ namespace eshuf {
 namespace {
 
 double FromBillionths(__uint128_t billionths) { return static_cast<double>(billionths) / kBillion; }
+
+// The likely count of the source's records, if the holdout has missed its size by over half, and
+// by more than chance explains. Records with one key are drawn together, so that can happen.
+std::optional<uint64_t> MissedCount(const pb::Mixture& mix, size_t source, uint64_t records) {
+  if (!HoldsOut(mix) || !mix.holdout_by_content() || mix.sources().empty()) return std::nullopt;
+  pb::Amount whole;
+  whole.set_records(mix.sources(static_cast<int>(source)).records());
+  const auto likely = static_cast<double>(LikelyAmount(mix, source, whole).records());
+  const double share = FromBillionths(mix.holdout());
+  const double held_out = mix.only_holdout() ? likely : likely * share / (1 - share);
+  const double chance = 6 * std::sqrt(likely + 1);
+  if (std::abs(static_cast<double>(records) - likely) <= std::max(held_out / 2, chance)) {
+    return std::nullopt;
+  }
+  return static_cast<uint64_t>(likely);
+}
 
 }  // namespace
 
@@ -27,6 +46,9 @@ nlohmann::json ReportSources(const pb::Mixture& mix, uint64_t epoch,
                                  {"bytes", amount.bytes()},
                                  {"share", FromBillionths(share)}});
     if (token_bytes > 0) report["sources"].back()["tokens"] = amount.bytes() / token_bytes;
+    if (const std::optional<uint64_t> likely = MissedCount(mix, index, amount.records())) {
+      report["sources"].back()["records_expected"] = *likely;
+    }
     if (const auto at = static_cast<int>(index++);
         at < mix.sources_size() && mix.sources(at).has_excluded()) {
       report["sources"].back()["excluded"] = mix.sources(at).excluded().records();

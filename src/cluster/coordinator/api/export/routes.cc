@@ -3,6 +3,7 @@
 // A caller is told `done` only by a run that began after the caller's first request. One that gives
 // an `id` has a run of its own. Any request without one may be a first, so after an older run it
 // waits for another, which reads only the shards whose stamps have changed since.
+#include <boost/algorithm/string/replace.hpp>
 #include <map>
 #include <memory>
 #include <nlohmann/json.hpp>
@@ -17,6 +18,7 @@
 #include "cluster/coordinator/http/fields.h"
 #include "cluster/coordinator/source/withdrawn_roots.h"
 #include "cluster/protocol/ids.h"
+#include "records/files/posix_files.h"
 #include "records/format/parquet_header.h"
 #include "runtime/base/task_group.h"
 #include "runtime/io/offload_gate.h"
@@ -116,13 +118,18 @@ class Exports {
     if (found != runs_.end() && found->second.get() == &run) runs_.erase(found);
   }
 
+  // The mark that Confine has put before the folder's path means nothing to users.
+  static std::string ForUser(const std::string& text) {
+    return boost::replace_all_copy(text, std::string(posix::kNoLinks) + '/', "/");
+  }
+
   static nlohmann::json Describe(const Run& run, uint64_t bytes) {
     nlohmann::json status{
         {"state", "running"}, {"bytes", bytes}, {"bytes_done", run.state.bytes_done}};
     if (run.outcome) status["state"] = run.outcome->ok() ? "done" : "failed";
-    if (run.outcome && !run.outcome->ok()) status["error"] = run.outcome->error().what();
+    if (run.outcome && !run.outcome->ok()) status["error"] = ForUser(run.outcome->error().what());
     if (!run.outcome && !run.state.waiting_for.empty())
-      status["waiting_for"] = run.state.waiting_for;
+      status["waiting_for"] = ForUser(run.state.waiting_for);
     return status;
   }
 
