@@ -1,4 +1,4 @@
-"""`follow` refuses a wrapper that reads it ahead of training, and takes all others."""
+"""`follow` refuses a wrapper that may read it ahead of training, until its user says otherwise."""
 
 import collections
 import contextlib
@@ -37,6 +37,10 @@ class Preloading:
         self.preload()
         return batch
 
+    def next(self):
+        batch, self.ahead = self.ahead, next(self.batches, None)
+        return batch
+
 
 class Lazy(Preloading):
     def __init__(self, batches):
@@ -59,6 +63,12 @@ def in_steps(batches, count):
         yield [*itertools.chain(*step)]
 
 
+def merging_in_place(batches):
+    for batch in (batches := iter(batches)):
+        batch += next(batches)
+        yield batch
+
+
 PREFETCHERS = {
     "one ahead": lambda batches: queued(batches, 1),
     "four ahead": lambda batches: queued(batches, 4),
@@ -67,6 +77,9 @@ PREFETCHERS = {
     "around another": lambda batches: queued(copied(batches), 2),
     "within another": lambda batches: copied(queued(batches, 2)),
     "around steps": lambda batches: queued(in_steps(batches, 2), 1),
+    "converting": lambda batches: queued(map(tuple, batches), 2),
+    "converting as it is made": lambda batches: Preloading(map(tuple, batches)),
+    "by a method of its own": lambda batches: iter(Preloading(map(tuple, batches)).next, None),
 }
 SOUND = {
     "none": iter,
@@ -74,6 +87,7 @@ SOUND = {
     "two": lambda batches: copied(each for each in batches),
     "steps of three": lambda batches: in_steps(batches, 3),
     "one step": lambda batches: in_steps(batches, 100),
+    "merging in place": merging_in_place,
     "a progress bar": lambda batches: pytest.importorskip("tqdm").tqdm(batches),
 }
 
@@ -107,12 +121,6 @@ def reporting(batches):
             yield step
 
 
-def merging_in_place(batches):
-    for batch in (batches := iter(batches)):
-        batch += next(batches)
-        yield batch
-
-
 class Peeking:
     def __init__(self, batches):
         self.batches = itertools.chain([next(batches := iter(batches))], batches)
@@ -124,32 +132,31 @@ class Peeking:
         return next(self.batches)
 
 
-@pytest.mark.filterwarnings("ignore:if .* prefetches")
 @pytest.mark.parametrize(
-    ("wrap", "count"),
-    [(without_the_first, 99), (reporting, 13), (merging_in_place, 50), (Peeking, 100)],
+    ("wrap", "count"), [(without_the_first, 99), (reporting, 13), (Peeking, 100)]
 )
-def test_a_wrapper_that_holds_nothing_back_may_have_any_pace(epochs, wrap, count):
-    assert len([*wrap(Bookmark().follow(Batches(epochs[0], 1, tail="drop")))]) == count
+def test_a_wrapper_that_holds_nothing_back_may_have_any_pace_once_that_is_said(epochs, wrap, count):
+    batches = Batches(epochs[0], 1, tail="drop")
+    with pytest.raises(RuntimeError, match="in_step=True"):
+        list(wrap(Bookmark().follow(batches)))
+    assert len([*wrap(Bookmark().follow(batches, in_step=True))]) == count
 
 
-def test_a_wrapper_that_may_be_a_prefetcher_gets_one_warning(epochs):
-    loop = Bookmark().follow(Batches(epochs[0], 1, tail="drop"))
-    with pytest.warns(UserWarning, match=r"if queued prefetches.*bookmark\.take") as warned:
-        list(queued(map(tuple, loop), 2))
-    assert len(warned) == 1
+def test_a_run_is_refused_at_its_start_or_never(epochs):
+    bookmark = Bookmark()
+    first, second = (Batches(epoch, 1, tail="drop") for epoch in epochs[:2])
+    assert len([*copied(bookmark.follow(first))]) == 100
+    assert len([*without_the_first(bookmark.follow(second))]) == 99
 
 
 @open_bug("it cannot be told from a loop that has trained on what it has read")
-@pytest.mark.filterwarnings("ignore:if .* prefetches")
 @pytest.mark.parametrize(
     "wrap",
     [
-        lambda batches: queued(map(tuple, batches), 2),
         lambda batches: queued(batches, 64),
         lambda batches: ThreadPoolExecutor(1).map(len, batches),
     ],
-    ids=["converting", "deep", "an executor"],
+    ids=["deep", "an executor"],
 )
 def test_every_prefetcher_is_refused(epochs, wrap):
     items, loop = [], Bookmark().follow(Batches(epochs[0], 1, tail="drop"))

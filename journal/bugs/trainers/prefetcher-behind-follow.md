@@ -8,6 +8,6 @@ Severity: wrong answer. Open.
 
 **Cause.** `follow` counts a batch as it gives it out.
 
-**Fix.** A generator or iterator that reads ahead [is now refused](../../prefetchers-behind-follow.md). One that converts its batches gets only a warning. A loop that holds the next batch itself, a queue of 64 or more, and `Executor.map` still cannot be seen.
+**Fix.** A generator or iterator that reads ahead [is now refused](../../prefetchers-behind-follow.md). So is one that converts its batches, which first got only a warning. A loop that holds the next batch itself, a queue of 64 or more, and `Executor.map` still cannot be seen.
 
 **Test.** `test_a_prefetcher_is_refused_by_its_third_batch`. `test_a_prefetcher_behind_follow_in_the_same_thread_costs_no_batch` shows the rest.

@@ -32,6 +32,11 @@ _LOOP_AGAIN = (
     f"iterator, or {_USE_STEPS}"
 )
 _READ_AHEAD = f"another thread or process reads `follow`, maybe ahead of training: {_USE_STEPS}"
+_SUSPECT = (
+    "{} reads more at its start than later, as a prefetcher does. If it reads `follow` ahead of "
+    f"training, a resume would skip batches: {_USE_STEPS}. If it holds no batch back, say so with "
+    "bookmark.follow(loader, in_step=True)"
+)
 _IGNORED = (
     "this loader begins at the epoch's first record and moves no bookmark: train on what "
     "bookmark.follow(loader) returns"
@@ -83,6 +88,7 @@ class Bookmark:
         self._spent: Place | None = None  # A place that a loop has found no batch after.
         self._followed: int | None = None  # The pass in which `follow` has last given a batch.
         self._reader: int | None = None  # The thread to which it gave that.
+        self._given = 0  # Batches, by `follow`.
 
     @property
     def epoch(self) -> int:
@@ -94,9 +100,15 @@ class Bookmark:
         """What the run's patterns stood for, for `Client.epochs`."""
         return self._place.match
 
-    def follow(self, loader: Loader, number: int | None = None) -> "Followed":
-        """The rest of the pass. Each batch counts as trained on as soon as it is given out."""
-        followed = Followed(self, loader, number)
+    def follow(
+        self, loader: Loader, number: int | None = None, *, in_step: bool = False
+    ) -> "Followed":
+        """The rest of the pass. Each batch counts as trained on as soon as it is given out.
+
+        A wrapper that reads as a prefetcher does is refused, unless `in_step` says that it holds no
+        batch back.
+        """
+        followed = Followed(self, loader, number, in_step=in_step)
         if self._place.number is None:
             self._place = Place(followed.number, match=loader.batches.epoch.match)
         return followed
@@ -238,16 +250,20 @@ class Steps:
 
 
 class Followed(Steps):
-    def __init__(self, bookmark: Bookmark, loader: Loader, number: int | None) -> None:
+    def __init__(
+        self, bookmark: Bookmark, loader: Loader, number: int | None, *, in_step: bool
+    ) -> None:
         super().__init__(bookmark, loader, number)
-        self._process = os.getpid()
+        self._process, self._in_step = os.getpid(), in_step
         _unused[loader] = weakref.ref(self)
 
     def __iter__(self) -> Iterator[Any]:
         if os.getpid() != self._process:
             raise RuntimeError(_READ_AHEAD)
         _unused.pop(self._loader, None)
-        return self._watched(_FollowedLoop(self._bookmark, self._loader, self.number))
+        return self._watched(
+            _FollowedLoop(self._bookmark, self._loader, self.number, in_step=self._in_step)
+        )
 
 
 # What `follow` has returned for each loader, until a loop over that begins.
@@ -302,9 +318,9 @@ class _FollowedLoop(_StepLoop):
     _is_ahead = False
     _expected: Place | None = None  # The bookmark's place, unless something else has moved that.
 
-    def __init__(self, bookmark: Bookmark, loader: Loader, number: int) -> None:
+    def __init__(self, bookmark: Bookmark, loader: Loader, number: int, *, in_step: bool) -> None:
         super().__init__(bookmark, loader, number)
-        self._read_ahead = ReadAhead()
+        self._read_ahead, self._in_step = ReadAhead(bookmark._given), in_step
 
     def _begin(self) -> Place:
         bookmark, number = self._bookmark, self._number
@@ -327,9 +343,8 @@ class _FollowedLoop(_StepLoop):
             raise RuntimeError("a load or another loop has moved the bookmark: begin a new loop")
         try:
             step = self._read()
-            if prefetcher := self._read_ahead.prefetcher:
-                raise RuntimeError(f"{prefetcher} reads `follow` ahead of training: {_USE_STEPS}")
-            self._read_ahead.warn_of_suspect(f"a resume will skip batches: {_USE_STEPS}")
+            if suspect := self._read_ahead.suspect:
+                raise RuntimeError(_SUSPECT.format(suspect))
             batch = bookmark.take(step)
         except StopIteration:
             self._read_ahead.stop()
@@ -341,7 +356,9 @@ class _FollowedLoop(_StepLoop):
                 bookmark._followed = None
             raise
         self._note_move()
-        self._read_ahead.note_read(sys._getframe().f_back, batch)
+        bookmark._given += 1
+        if not self._in_step:
+            self._read_ahead.note_read(sys._getframe().f_back)
         return batch
 
     def _note_move(self) -> None:
