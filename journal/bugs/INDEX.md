@@ -705,6 +705,7 @@
 | [Dask's row numbers made a holdout by content go by position](runs/dask-index-in-holdout.md) | wrong answer | 0.5.0 |
 | [A chain could use an epoch number twice](runs/epoch-number-comes-twice.md) | wrong answer | 0.5.0 |
 | [A list of exclusions became data, or was passed over](runs/exclusion-list-becomes-data.md) | wrong answer | 0.5.0 |
+| [Fixed amounts after a mixture repeated records](runs/fixed-amounts-after-a-mixture.md) | wrong answer | 0.6.0 |
 | [A chain of folders forgot where its sources started](runs/folder-forgets-its-starts.md) | wrong answer | 0.5.0 |
 | [A holdout by content went by position for two kinds of record](runs/holdout-by-content-has-places.md) | wrong answer | 0.3.0 |
 | [A holdout by content moves when another tool rewrites Parquet](runs/holdout-by-physical-type.md) | wrong answer | 0.6.0 |
@@ -895,6 +896,7 @@
 | [Lightning lost a batch of a stateful loader that was read ahead, and missed loaders behind threads](trainers/lightning-reads-ahead-of-stateful.md) | wrong answer | 0.5.0 |
 | [Lightning reloaded its loaders out of turn after a resume](trainers/lightning-reloads-out-of-turn.md) | wrong answer | 0.5.0 |
 | [Lightning resumed in the wrong place](trainers/lightning-resumes-in-the-wrong-place.md) | wrong answer | 0.3.0 |
+| [Under Lightning, a resume with other amounts or another holdout was not checked](trainers/lightning-resumes-unchecked.md) | wrong answer | 0.6.0 |
 | [Under Lightning, a checkpoint from after `fit` could lose the place](trainers/lightning-save-after-fit.md) | wrong answer | 0.3.0 |
 | [Lightning saved checkpoints whose place was unknown](trainers/lightning-saves-without-a-place.md) | wrong answer | 0.5.0 |
 | [A second `fit` leaves out the rest of an epoch, with any loader](trainers/lightning-second-fit.md) | wrong answer | 0.5.0 |

@@ -14,7 +14,7 @@ from training import (
     order,
 )
 
-from eshuf import Bookmark
+from eshuf import Bookmark, RefusedError
 from eshuf.torch import EpochDataset, EpochLoader
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -119,3 +119,45 @@ def test_a_next_stage_may_be_given_a_match_without_patterns(cluster, name, grow,
     [first] = client_of(cluster).epochs(f"{name}-0", [0], seed=1, repeat=[0.5])
     [later] = client_of(cluster).epochs(f"{name}-0", [1], seed=1, match=first.match, **second)
     assert len(later) == 2 * COUNT
+
+
+HOLDOUT = {"holdout": 0.1, "holdout_by": "content"}
+
+
+def checkpoint_after(epochs, run, folder):
+    """One from the end of the last of so many epochs."""
+    return [*fit(run, folder, max_epochs=epochs).saved][-1]
+
+
+@pytest.mark.parametrize("pattern", ["-*", "-0"])
+@pytest.mark.parametrize(
+    ("first", "then", "cause"),
+    [({"repeat": [0.4]}, {"repeat": [0.2]}, "come again"), (HOLDOUT, {}, "no holdout")],
+    ids=["amounts", "holdout"],
+)
+def test_lightning_checks_a_resume_as_a_match_would(
+    cluster, name, grow, tmp_path, pattern, first, then, cause
+):
+    def run(**options):
+        (made := Run(cluster, name, **options)).pattern = name + pattern
+        return made
+
+    path = checkpoint_after(2, run(**first), tmp_path)
+    with pytest.raises(RefusedError, match=f"{cause}.*match={{}}"):
+        fit(run(**then), None, path)
+    for allowed in first, then | {"match": {}}:
+        assert {number for number, _ in fit(run(**allowed), None, path).seen} == {2}
+
+
+def test_lightning_remembers_what_an_earlier_stage_took(cluster, name, grow, tmp_path):
+    path = checkpoint_after(1, Run(cluster, name, repeat=[0.2]), tmp_path)
+    with pytest.raises(RefusedError, match=r"epoch 2 would go from 0\.8 to 1\.2"):
+        fit(Run(cluster, name, repeat=[0.4]), None, path, max_epochs=3)
+
+
+def test_lightning_resumes_in_mid_epoch_after_a_takedown(cluster, name, grow, tmp_path):
+    whole = fit(Run(cluster, name), tmp_path)
+    path = next(path for path, done in whole.saved.items() if done == SIZE)
+    gone = {order()[at][1] for at in (0, SIZE - 1, SIZE, COUNT - 1)}
+    seen = fit(Run(cluster, name, exclude={f"{name}-0": gone}), None, path).seen
+    assert seen == [each for each in order()[SIZE:] if each[1] not in gone]

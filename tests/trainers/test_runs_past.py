@@ -97,6 +97,14 @@ def test_other_amounts_are_refused_with_the_way_on(cluster, train, names, amount
     assert_each_once(before + train(3, web, mixture=[{"repeat": [0.1]}] * 2 + [{"repeat": [0.8]}]))
 
 
+def test_the_last_mixture_as_fixed_amounts_is_no_skip_of_epochs(train):
+    mixture = [{"repeat": [0.1]}] * 3 + [{"repeat": [0.3]}] * 2
+    before = train(4, mixture=mixture)
+    with pytest.raises(RefusedError, match=r"up to 0\.6 passes.*from 1\.2 to 1\.5"):
+        train(5, repeat=[0.3])
+    assert spread_of(before + train(5, mixture=mixture)) == 1
+
+
 @pytest.mark.parametrize(
     "repeats", [[0.1, 0.1, 0.25, 0.25, 0.25], [0.5, 1, 0.125], [0.5, 1, 0.6]], ids=str
 )

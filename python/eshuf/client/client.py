@@ -256,13 +256,12 @@ class Client:
         """The job may expire at any time, or another run with the same name may push it out."""
         reopen = partial(self._open_with_match, series, number)
         match, is_new = series.match_of(number)
-        calls = partial(series.growth, number), self._before_takedown
+        next_stage = partial(self._open_as_next_stage, series, number)
+        calls = partial(series.growth, number), self._before_takedown, next_stage
         while True:
             name = self._submit_within_quota(series, number)
             match = match and match | {"inputs": series.inputs}
-            origin = (
-                Origin(series.names, match, is_new, reopen, series.given, *calls) if match else None
-            )
+            origin = Origin(series.names, match, is_new, reopen, series.given, *calls)
             job = Job(self._api, name, origin)
             with contextlib.suppress(NotFoundError):
                 job._await_commit()
@@ -279,6 +278,10 @@ class Client:
 
     def _open_with_match(self, series: Series, number: int, match: Match) -> Epoch:
         series.resume(match, number)
+        return self._open_in_series(series, number)[1]
+
+    def _open_as_next_stage(self, series: Series, number: int, match: Match) -> Epoch:
+        series.go_on_after(match)
         return self._open_in_series(series, number)[1]
 
     def _reshuffle(self, series: Series, number: int, digest: str) -> str:

@@ -59,6 +59,7 @@ class Series:
         self._request = fields | {"exclude": None} if self._changes_mixture else fields
         self._excluded: dict[str, list[int]] = fields.get("exclude") or {}
         self.names: list[str] = fields["datasets"]
+        self._match: Match | None = None
         self._ids: dict[str, str] = {}
         self._digests: dict[str, str] = {}  # Of the datasets that must stay as they are.
         self._noted: dict[str, str] = {}  # Of those that the run has seen before this process.
@@ -66,12 +67,19 @@ class Series:
         self.inputs: list[str] = []  # Of the run's jobs, which `keep_last` counts together.
         self._takings = Takings(self._stage, fields["seed"], match)
         if match and self._is_of_earlier_stage(match):
-            noted = match.get("noted", {}) | match.get("digests", {})
-            self._recall({"noted": noted, "partly_used": match.get("partly_used", ())})
-            self._begin(None)
-            self._check_continued()
+            self.go_on_after(match)
         else:
             self._begin(match)
+
+    def go_on_after(self, match: Match) -> None:
+        """Takes the match of the run's earlier stage. Its own patterns keep what they matched."""
+        self._takings = Takings(self._stage, self._request["seed"], match)
+        noted, own = match.get("noted", {}) | match.get("digests", {}), self._digests
+        self._recall({"noted": noted, "partly_used": match.get("partly_used", ())})
+        self._digests = own | self._digests
+        if not self._match:
+            self._begin(None)
+        self._check_continued()
 
     @property
     def _stage(self) -> str:
@@ -128,7 +136,6 @@ class Series:
 
     def _begin(self, match: Match | None) -> None:
         self._fields = request = self._request
-        self._match: Match | None = None
         # These choose records by their places, so a resumed run must notice a changed dataset.
         counts_places = self._holds_out_by_place() or any(
             map(request.get, ("exclude", "repeat", *AMOUNTS))

@@ -67,7 +67,7 @@ def _require_same_holdout(name: str, last: _Taking, now: _Taking) -> None:
         raise RefusedError(
             f"the run has read {name} with {last.holdout}, and epoch {now.epoch} has "
             f"{now.holdout or 'no holdout'}, so it would mix training and validation records. Give "
-            "the same holdout. If you mean to train on those records, leave out `match`"
+            "the same holdout. If you mean to train on those records, give `match={}`"
         )
 
 
@@ -88,7 +88,7 @@ def _after(name: str, last: _Taking, now: _Taking) -> _Taking:
             f"these amounts epoch {now.epoch} would go from {now.start:g} to {now.end:g}, so "
             "records would come again before others have come. To change amounts, give `mixture`, "
             "with the earlier ones for the earlier epochs, from a checkpoint before they changed. "
-            "If you mean to repeat records, leave out `match`"
+            "If you mean to repeat records, give `match={}`"
         )
     ahead: list[list[float]] = []
     for (start, end), count in counts.items():
@@ -99,8 +99,9 @@ def _after(name: str, last: _Taking, now: _Taking) -> _Taking:
 
 def _goes_on(last: _Taking, now: _Taking) -> bool:
     """Whether `now` starts where `last` ended, or has only skipped epochs, as its user chose."""
-    is_equal = not round((now.end - now.start) - (last.end - last.start), _DECIMALS)
-    skips = now.start > last.end and (is_equal or last.stage == now.stage)
+    skipped = (now.epoch - last.epoch - 1) * (last.end - last.start)  # At the earlier amounts.
+    is_due = not round(last.end + skipped - now.start, _DECIMALS)
+    skips = now.start > last.end and (is_due or last.stage == now.stage)
     return skips or _place(now.start) == _place(last.end)
 
 

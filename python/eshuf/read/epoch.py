@@ -57,16 +57,17 @@ def shards_in(manifest: Mapping[str, Any]) -> list[Shard]:
 
 
 class Origin(NamedTuple):
-    """Of an epoch that was asked for by pattern."""
+    """Of an epoch that was asked for by pattern, or as one of a run."""
 
     patterns: list[str]
-    match: Match
+    match: Match | None
     is_new: bool  # The match was not given.
     reopen: Callable[[Match], "Epoch"]  # The same request's epoch, with another match.
     given: Match | None = None
     growth: Callable[[int, str], float] | None = None  # As `Epoch.growth`.
     # For a job's status, the stored epochs that are the same but for fewer exclusions.
     before_takedown: Callable[[dict[str, Any]], Iterator["Epoch"]] | None = None
+    next_stage: Callable[[Match], "Epoch"] | None = None  # The same epoch, after that match's.
 
 
 class Epoch(ABC):
@@ -131,8 +132,16 @@ class Epoch(ABC):
         """If a saved match is of this same request, and its patterns then matched other datasets,
         this becomes the epoch of those, and so do the run's later epochs."""
         own = self._origin
-        if own and saved not in (own.match, own.given) and are_of_one_run(saved, own.match):
+        if own and saved not in (own.match, own.given) and are_of_one_run(saved, own.match or {}):
             self.__dict__ = own.reopen(saved).__dict__
+
+    def go_on_after(self, saved: Match) -> None:
+        """If `Client.epochs` was given no match, and the saved one is of another request, it is
+        checked and kept as if it had been given."""
+        own = self._origin
+        is_unasked = own and own.given is None and not are_of_one_run(saved, own.match or {})
+        if own and own.next_stage and is_unasked:
+            self._origin = own.next_stage(saved)._origin
 
     def after_takedown(self, digest: str, position: int) -> int | None:
         """Where that position of the epoch with that digest is now, if this is the same epoch with

@@ -154,6 +154,14 @@ def has_same_data(trainer: Any, place: Progress) -> bool:
     return any(batches.has(each) for batches in _own(trainer) for each in places_of(place))
 
 
+def go_on_after(trainer: Any, place: Progress) -> None:
+    """A program under Lightning has no bookmark whose match it could give to `Client.epochs`."""
+    own, places = _own(trainer), places_of(place)
+    for batches, saved in zip(own, places, strict=True) if len(own) == len(places) else ():
+        if saved.match:
+            batches.epoch.go_on_after(saved.match)
+
+
 def enter_epoch(trainer: Any, place: Progress, saved_records: int | None) -> Progress:
     """Sets the loops to the place, and counts its batches in their present size."""
     own, limit = _own(trainer), trainer.num_training_batches
