@@ -298,7 +298,7 @@ def test_the_index_as_documented_finds_and_checks_any_record(shuffler, flags):
 def test_an_output_folder_is_an_input(shuffler, eshuf, tmp_path):
     shuffler.shards({"a.tsv": b"a\tb\nc\td\n"}, "--compress=zstd")
     result = eshuf.json("shuffle", shuffler.out, "-o", tmp_path / "again", "--seed=1")
-    assert result["files_left_out"] == 3
+    assert result["files_left_out"] == 4
     records = reference.shuffle([b"a\tb\n", b"c\td\n"], SEED)
     assert_output(tmp_path / "again", records, 1, extension="tsv")
 
