@@ -17,6 +17,7 @@ class RoleServices(http.server.ThreadingHTTPServer):
     def __init__(self, keys_of):
         super().__init__(("127.0.0.1", 0), _Handler)
         self.keys_of, self.seconds, self.asked, self.failures = keys_of, 3600, [], []
+        self.needs_token = True  # Version 1 of an instance's protocol has none.
         self.url = f"http://127.0.0.1:{self.server_port}"
 
     def issue(self, name, token_field):
@@ -60,7 +61,7 @@ class _Handler(http.server.BaseHTTPRequestHandler):
                 if self.headers["x-aws-ec2-metadata-token-ttl-seconds"]
                 else (400, "")
             )
-        if self.headers["x-aws-ec2-metadata-token"] != "session":
+        if self.server.needs_token and self.headers["x-aws-ec2-metadata-token"] != "session":
             return 401, ""
         keys = {"Code": "Success"} | self.server.issue("instance", "Token")
         texts = {ROLES: "my-role", f"{ROLES}my-role": json.dumps(keys)}

@@ -122,6 +122,15 @@ def test_a_hop_limit_is_named_as_the_cause_of_missing_keys(issuer, folder, monke
     assert "hop limit" in errors
 
 
+def test_an_instance_that_gives_no_token_is_asked_without_one(issuer, folder):
+    issuer.needs_token, issuer.failures = False, [(403, "")]
+    Eshuf(**as_instance(issuer)).run("verify", folder)
+    issuer.asked, issuer.failures = [], [(403, "")]
+    strict = Eshuf(**as_instance(issuer), AWS_EC2_METADATA_V1_DISABLED="true")
+    assert "no session token" in strict.fail("verify", folder)
+    assert [method for method, *_ in issuer.asked] == ["PUT"]
+
+
 def test_a_proxys_error_in_place_of_an_instance_leaves_requests_unsigned(issuer, monkeypatch):
     session = pytest.importorskip("botocore.session")
     for name, value in as_instance(issuer).items():

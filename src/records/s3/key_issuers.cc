@@ -67,7 +67,9 @@ KeyChain InstancesKeys(const AwsProfile& profile) {
   const bool ipv6 = boost::iequals(profile.Either("ec2_metadata_service_endpoint_mode"), "IPv6");
   const std::string url = FirstSet({profile.Either("ec2_metadata_service_endpoint"),
                                     ipv6 ? "http://[fd00:ec2::254]" : "http://169.254.169.254"});
-  return {.issuers = {InstanceMetadata{url.substr(0, url.find_last_not_of('/') + 1)}}};
+  return {.issuers = {
+              InstanceMetadata{.url = url.substr(0, url.find_last_not_of('/') + 1),
+                               .needs_token = IsTrue(profile.Either("ec2_metadata_v1_disabled"))}}};
 }
 
 KeyChain KeysOfSource(const AwsProfile& profile, const std::string& source) {

@@ -41,6 +41,7 @@ struct ContainerAgent {
 
 struct InstanceMetadata {
   std::string url;
+  bool needs_token = false;
 
   bool operator==(const InstanceMetadata&) const = default;
 };

@@ -96,13 +96,19 @@ class Asker {
     });
   }
 
-  // By version 2 of the protocol, which every instance has.
   IssuedKeys operator()(const InstanceMetadata& instance) const {
     return Naming("the instance's metadata at " + instance.url, [&] {
-      const HttpHeaders headers{{"x-aws-ec2-metadata-token", AsHeader(SessionOf(instance))}};
+      Result<std::string> token = AskInstance("PUT", instance.url + "/latest/api/token",
+                                              {{"x-aws-ec2-metadata-token-ttl-seconds", "300"}});
       const std::string roles = instance.url + "/latest/meta-data/iam/security-credentials/";
-      const std::string role = boost::trim_copy(AskDirectly("GET", roles, headers));
-      IssuedKeys keys = KeysInJson(AskDirectly("GET", roles + role, headers));
+      HttpHeaders headers;
+      if (token.ok()) headers["x-aws-ec2-metadata-token"] = AsHeader(token.value());
+      if (!token.ok() && instance.needs_token) throw WithoutToken(token.error());
+      // As botocore does, it goes on by version 1 of the protocol, which has no tokens.
+      Result<std::string> role = AskInstance("GET", roles, headers);
+      if (!token.ok() && !role.ok()) throw WithoutToken(token.error());
+      IssuedKeys keys =
+          KeysInJson(AskDirectly("GET", roles + boost::trim_copy(role.value()), headers));
       if (keys.expires <= now_) keys.expires = now_ + kOverdueSeconds;
       return keys;
     });
@@ -135,19 +141,23 @@ class Asker {
                {.method = method, .path = url.path, .query = url.query, .headers = headers});
   }
 
-  [[nodiscard]] std::string SessionOf(const InstanceMetadata& instance) const {
+  // It throws only a passing refusal, after which the same request will do.
+  [[nodiscard]] Result<std::string> AskInstance(const char* method, const std::string& url,
+                                                const HttpHeaders& headers) const {
     try {
-      return AskDirectly("PUT", instance.url + "/latest/api/token",
-                         {{"x-aws-ec2-metadata-token-ttl-seconds", "300"}});
+      return Result<std::string>(AskDirectly(method, url, headers));
     } catch (const PassingRefusal&) {
       throw;
     } catch (const Error& error) {
-      const bool is_silent = error.kind() == ErrorKind::kUnavailable;
-      throw Error(error.kind(), "{} ({})", error.what(),
-                  is_silent ? "a container gets an answer only if the instance's hop limit for "
-                              "metadata is 2 or more"
-                            : "eshuf needs version 2 of that service, with its session tokens");
+      return Result<std::string>(error);
     }
+  }
+
+  static Error WithoutToken(const Error& cause) {
+    return {cause.kind(),
+            "it gave no session token: {} (a container gets one only if the instance's hop limit "
+            "for metadata is 2 or more)",
+            cause.what()};
   }
 
   [[nodiscard]] IssuedKeys Assume(const AssumedRole& role) const {
