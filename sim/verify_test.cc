@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <string>
@@ -82,7 +83,8 @@ TEST(Verify, TheCopiesOfASilentHolderAreNeitherGoodNorBad) {
 
 Task<> SpoilTwoCopies(Cluster& cluster, ApiClient& api) {
   const std::unique_ptr<JobReader> job = co_await OpenAnEpoch(cluster, api);
-  Server& worker = WorkerOn(cluster, 0);
+  Server& worker = *std::ranges::max(cluster.Workers(), {},
+                                     [](const Server* one) { return SegmentsOn(*one).size(); });
   const std::vector<std::string> paths = SegmentsOn(worker);
   worker.disk.Remove(paths.at(0));
   worker.disk.SpoilSector(paths.at(1));

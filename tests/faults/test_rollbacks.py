@@ -9,7 +9,7 @@ from nodes import etcd_has, etcd_put, voters
 from open_bugs import within
 from restoring import confirm_teams, drained, lose_metadata, lose_metadata_while_off
 
-from harness import Process, add_team, logged, wait_until
+from harness import Process, add_team, logged, wait_until, write_records
 
 
 def status(who, path="/v1/jobs"):
@@ -302,7 +302,9 @@ def test_a_job_that_fails_after_a_rollback_keeps_the_epoch_that_it_had_committed
 ):
     cluster = start_cluster(workers=1, coordinators=1)
     team, disks = add_team(cluster, "a"), [member.dir for member in cluster.etcd]
-    team.run("dataset", "add", "text", "-", input=b"one\n")
+    file = write_records(tmp_path / "root/text.txt", [b"one\n"])
+    cluster.run("team", "set", "a", "--root", file.parent)
+    team.run("dataset", "add", "text", file, "--in-place")
     cluster.workers[0].pause()
     job = team.json("submit", "text", "--seed=1")["job"]
     cluster.coordinators[0].kill()
@@ -319,7 +321,7 @@ def test_a_job_that_fails_after_a_rollback_keeps_the_epoch_that_it_had_committed
     cluster.up()
     wait_until(lambda: cluster.json("team", "list")["teams"][0]["closed"], "it is noticed")
     cluster.run("team", "confirm", "a")
-    wait_until(lambda: cluster.json("status", job)["state"] == "failed", "its token has ended")
+    wait_until(lambda: cluster.json("status", job)["state"] == "failed", "its root has ended")
     assert not within(5, lambda: not any(cluster.folder.glob(f"worker-0/blobs/{job}/*")))
     lose_metadata(cluster)
     cluster.run("restore", tmp_path / "newest")
