@@ -48,7 +48,7 @@ Giving the class of jobs to a partition task's reads from other holders changed 
 
 ## What is left
 
-- Workers that share a machine's link know only of their own copies.
+- Workers that share a machine [hear of each other's copies](bugs/healing/last-copies-crawl-beside-sibling-workers.md), but each is paid only by its own.
 - Loads and readers are not held back. Each of their streams gets as much as a copy.
 - Fresh spares and evening out still pass a gate that counts copies. Spares leave it once three epochs lack them, or one has for two minutes.
 

@@ -73,7 +73,7 @@
 | [Copies on a disk that has failed its test still counted](healing/failing-disk-still-counts.md) | loss | 0.5.0 |
 | [A worker's folder was not synced into its parent](healing/folder-not-synced.md) | loss | 0.3.0 |
 | [Copies on a disk whose syncs hang still counted](healing/hanging-disk-still-counts.md) | loss | 0.5.0 |
-| [With several workers on a machine, last copies crawl beside large jobs](healing/last-copies-crawl-beside-sibling-workers.md) | loss | open |
+| [With several workers on a machine, last copies crawled beside large jobs](healing/last-copies-crawl-beside-sibling-workers.md) | loss | 0.6.0 |
 | [A last copy beside workers in maintenance got no second one](healing/last-copy-beside-maintenance.md) | loss | 0.5.0 |
 | [The last copy of a segment that nothing could rebuild counted as a spare](healing/last-segment-counts-as-a-spare.md) | loss | 0.6.0 |
 | [A load is confirmed with no copy in a rack whose room is kept](healing/load-skips-the-smallest-rack.md) | loss | open |
@@ -137,6 +137,7 @@
 | [Leads on caches whose files move](healing/leads-on-moved-caches.md) | minor | not changed |
 | [A moment without descriptors marked a disk as failing for good](healing/missing-file-marks-disk.md) | minor | 0.3.0 |
 | [On two machines, moved copies were never deleted](healing/moved-copies-on-two-machines.md) | minor | 0.5.0 |
+| [On full links, repairs began 20 s late](healing/repairs-begin-late-on-full-links.md) | minor | 0.6.0 |
 | [No epoch was repaired until all had been looked at](healing/repairs-wait-for-all-looks.md) | minor | 0.6.0 |
 | [The scrubber skipped a blob](healing/scrubber-skips-a-blob.md) | minor | 0.4.0 |
 | [A stray file stopped reclaiming](healing/stray-file-stops-reclaiming.md) | minor | 0.3.0 |

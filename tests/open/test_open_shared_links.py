@@ -1,4 +1,4 @@
-"""Each worker shares the link by itself, although the link is its machine's."""
+"""The workers of a machine share a link that drops packets, between jobs and last copies."""
 
 import base64
 import collections
@@ -44,7 +44,7 @@ TWO_LOSSES_BESIDE_JOBS = """
 
 @pytest.mark.large
 @needs_root
-@open_bug("only the workers that send or take a last copy hold their jobs back", strict=False)
+@open_bug("after lost packets, the connection of one last copy may crawl", strict=False)
 def test_jobs_make_way_for_last_copies_on_machines_with_several_workers(tmp_path):
     """The links need about 11 s for those copies."""
     for name, size in ("cold", 37_000_000), ("a", 75_000_000), ("b", 75_000_000):
@@ -54,5 +54,7 @@ def test_jobs_make_way_for_last_copies_on_machines_with_several_workers(tmp_path
     blocks = set((tmp_path / "before").read_text().split())
     copies = collections.Counter((tmp_path / "after").read_text().split())
     assert blocks
+    last_copies = {block for block in blocks if copies[block] < 2}
+    assert len(last_copies) <= 5  # Of about 65.
     with the_bug():
-        assert {block for block in blocks if copies[block] < 2} == set()
+        assert last_copies == set()

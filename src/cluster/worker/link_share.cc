@@ -2,23 +2,16 @@
 
 #include <algorithm>
 
+#include "cluster/protocol/link_limits.h"
+
 namespace eshuf {
 namespace {
 
 constexpr Duration kLingerMax = kHeartbeatInterval;
 
-// So many last copies on one link make it their bottleneck. Fewer come from a slower one.
-constexpr size_t kRescuesThatFillALink = 3;
-
 uint64_t CopiedBytesForEachOfJobs(pb::LinkClass most_urgent) {
   if (most_urgent == pb::LINK_RESCUE) return 16;
   return most_urgent == pb::LINK_URGENT ? 4 : 1;
-}
-
-// Streams share a full link about equally, so even a lone repair keeps a third.
-size_t UnpaidTransfersMax(pb::LinkClass most_urgent, size_t copies) {
-  if (most_urgent == pb::LINK_REPAIR) return std::max<size_t>(copies, 2);
-  return most_urgent == pb::LINK_RESCUE && copies >= kRescuesThatFillALink ? 0 : 1;
 }
 
 }  // namespace
@@ -74,19 +67,38 @@ size_t LinkShare::Count(pb::LinkClass link_class) const {
   return std::max(streams.open, host_->Now() < streams.lately_until ? streams.lately : 0);
 }
 
-pb::LinkClass LinkShare::MostUrgent() const {
-  for (const pb::LinkClass link_class : {pb::LINK_RESCUE, pb::LINK_URGENT, pb::LINK_REPAIR}) {
-    if (Count(link_class) > 0) return link_class;
-  }
-  return pb::LINK_JOB;
+void LinkShare::NoteMachinesLoad(MachinesLoad load) {
+  load.most_urgent = std::clamp(load.most_urgent, pb::LINK_JOB, pb::LINK_RESCUE);
+  machines_load_ = load;
+  machines_load_until_ = host_->Now() + kLinkNewsLasts;
+  line_.WakeFirst();
 }
 
-bool LinkShare::IsFullOfRescues() const { return Count(pb::LINK_RESCUE) >= kRescuesThatFillALink; }
+LinkShare::MachinesLoad LinkShare::machines_load() const {
+  return host_->Now() < machines_load_until_ ? machines_load_ : MachinesLoad();
+}
+
+pb::LinkClass LinkShare::MostUrgent() const {
+  const pb::LinkClass on_machine = machines_load().most_urgent;
+  for (const pb::LinkClass link_class : {pb::LINK_RESCUE, pb::LINK_URGENT, pb::LINK_REPAIR}) {
+    if (Count(link_class) > 0) return std::max(link_class, on_machine);
+  }
+  return on_machine;
+}
+
+bool LinkShare::IsFullOfRescues() const {
+  return Count(pb::LINK_RESCUE) >= kRescuesThatFillALink || machines_load().is_full_of_rescues;
+}
+
+// Streams share a full link about equally, so even a lone repair keeps a third.
+size_t LinkShare::UnpaidTransfersMax() const {
+  if (MostUrgent() == pb::LINK_REPAIR) return std::max<size_t>(Count(pb::LINK_REPAIR), 2);
+  const bool awaits_turn = MostUrgent() == pb::LINK_RESCUE && !machines_load().has_turn;
+  return awaits_turn || IsFullOfRescues() ? 0 : 1;
+}
 
 bool LinkShare::Admits(uint64_t bytes) const {
-  const pb::LinkClass most_urgent = MostUrgent();
-  return most_urgent == pb::LINK_JOB || bytes <= earned_bytes_ ||
-         Count(pb::LINK_JOB) < UnpaidTransfersMax(most_urgent, Count(most_urgent));
+  return !CarriesCopies() || bytes <= earned_bytes_ || Count(pb::LINK_JOB) < UnpaidTransfersMax();
 }
 
 }  // namespace eshuf

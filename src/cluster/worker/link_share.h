@@ -4,6 +4,9 @@
 // of bytes that depends on the most urgent copy, and a job's transfer begins once it has been paid
 // for. So nobody needs to know the link's speed. Copies may also be slow for another reason, such
 // as their other end, so jobs may keep a few transfers open unpaid.
+//
+// The copies of the machine's other workers count too, once the healer has told of them. They earn
+// bytes only for those workers.
 #pragma once
 
 #include <array>
@@ -44,7 +47,16 @@ class LinkShare {
     std::optional<TurnLine::Place> place_;
   };
 
+  // See pb::LinkNews.
+  struct MachinesLoad {
+    pb::LinkClass most_urgent = pb::LINK_JOB;
+    bool is_full_of_rescues = false;
+    bool has_turn = true;
+  };
+
   explicit LinkShare(Host& host) : host_(&host) {}
+
+  void NoteMachinesLoad(MachinesLoad load);  // It holds for kLinkNewsLasts.
 
   [[nodiscard]] bool CarriesCopies() const { return MostUrgent() > pb::LINK_JOB; }
 
@@ -60,12 +72,16 @@ class LinkShare {
     Instant lately_until = Instant::min();
   };
 
+  [[nodiscard]] MachinesLoad machines_load() const;
   [[nodiscard]] size_t Count(pb::LinkClass link_class) const;
   [[nodiscard]] pb::LinkClass MostUrgent() const;
+  [[nodiscard]] size_t UnpaidTransfersMax() const;
   [[nodiscard]] bool Admits(uint64_t bytes) const;
 
   Host* host_;
   std::array<Streams, pb::LinkClass_ARRAYSIZE> streams_;
+  MachinesLoad machines_load_;
+  Instant machines_load_until_ = Instant::min();
   uint64_t earned_bytes_ = 0;
   TurnLine line_;
 };

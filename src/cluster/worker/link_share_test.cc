@@ -74,6 +74,19 @@ TEST_F(LinkShareTest, JobsEarnNothingWhileNoneWaits) {
   EXPECT_EQ(PullUntilOneWaits(), 0);
 }
 
+TEST_F(LinkShareTest, TheCopiesOfTheMachinesOtherWorkersHoldPullsBack) {
+  link_.NoteMachinesLoad({.most_urgent = pb::LINK_RESCUE, .is_full_of_rescues = true});
+  EXPECT_EQ(PullUntilOneWaits(), 0);
+  link_.NoteMachinesLoad({.most_urgent = pb::LINK_RESCUE, .has_turn = false});
+  EXPECT_FALSE(LastPullBegins());
+  link_.NoteMachinesLoad({.most_urgent = pb::LINK_RESCUE, .has_turn = true});
+  EXPECT_TRUE(LastPullBegins());
+  EXPECT_EQ(PullUntilOneWaits(), 0);
+  link_.NoteMachinesLoad({.most_urgent = pb::LINK_UNSHARED, .has_turn = false});
+  EXPECT_TRUE(LastPullBegins());
+  EXPECT_EQ(PullUntilOneWaits(), 100);
+}
+
 TEST_F(LinkShareTest, PullsGoOnOnceTheCopiesHaveEnded) {
   BeginCopies(pb::LINK_RESCUE, 4);
   EXPECT_EQ(PullUntilOneWaits(), 0);

@@ -50,6 +50,7 @@ constexpr size_t kTroubledShownMax = 1000;
 // All that decides how a worker's copies count.
 struct Standing {
   bool live = false;
+  bool is_expected = false;  // Not even a last copy is made while it only seems to stall.
   bool failed_its_test = false;
   Duty duty = Duty::kServes;
   uint64_t incarnation = 0;
@@ -256,13 +257,14 @@ class Rounds {
     const auto graces_over = [&](WorkerId worker) {
       const std::array graces{kHealingGrace, kDocumentGrace,
                               healer_.jobs_running ? kHealingGraceBesideJobs : kHealingGrace};
-      const Duration silence = membership_->Silence(worker);
+      const Duration silence = SilenceAgainstGraces(*membership_, worker);
       return std::ranges::count_if(graces, [&](Duration grace) { return silence > grace; });
     };
     FleetState state{.generation = membership_->generation(),
                      .unheard = {.graces_over = graces_over(WorkerId())}};
     for (const auto& [id, member] : membership_->members()) {
       state.workers[id] = {.live = member.live && !IsProbablyGone(*membership_, member),
+                           .is_expected = IsExpectedToAnswer(*membership_, member),
                            .failed_its_test = member.FailedItsTest(),
                            .duty = member.duty,
                            .incarnation = member.heartbeat.incarnation(),

@@ -10,6 +10,7 @@
 #include "cluster/coordinator/replicas/held_blobs.h"
 #include "cluster/coordinator/replicas/overdue.h"
 #include "cluster/protocol/blobs.pb.h"
+#include "cluster/protocol/link_limits.h"
 #include "cluster/store/remote_blobs.h"
 #include "cluster/store/segment.h"
 #include "runtime/base/stride.h"
@@ -21,6 +22,7 @@ namespace {
 constexpr size_t kStepsAtATime = 512;
 constexpr size_t kHostsForEachTrickle = 32;
 constexpr size_t kDestinationsCompared = 16;
+constexpr size_t kRepeatsCountedMax = 3;  // Fewer than the copies that queue at a slow receiver.
 constexpr Duration kWatchPause = kSlowPoll / 4;
 
 // When so many workers have failed to fetch a blob, the fault is likely with its holders.
@@ -41,7 +43,7 @@ constexpr double kOutrunFactor = 4;
 constexpr Duration kSlowReceiverRest = 2 * kFaultMemory / 3;
 
 // If more receivers seem slow, they were compared with copies that were unusually quick.
-constexpr size_t kMachinesForEachSlowOne = 4;
+constexpr size_t kWorkersForEachSlowOne = 4;
 
 // A worker counts as new while it stores less than its share divided by this.
 constexpr uint64_t kNewBelowAShareBy = 3;
@@ -55,6 +57,13 @@ Task<> Ask(RpcClient& rpc, pb::Peer worker, const pb::CopyBlob& request, Duratio
 
 std::pair<uint64_t, uint64_t> KeyOf(Cargo cargo) {
   return {cargo.blobs.front().owner(), cargo.Mark()};
+}
+
+size_t StreamsForLink(const Member& worker, Urgency urgency) {
+  const uint64_t most =
+      urgency <= Urgency::kSegment ? kUrgentCopiesForEachLink : kCopiesForEachLink;
+  return std::clamp<uint64_t>(worker.heartbeat.memory_bytes() / kMemoryForEachCopy,
+                              kCopiesForEachLink, most);
 }
 
 DiskUse UseOf(Urgency urgency) {
@@ -74,11 +83,9 @@ uint64_t Cargo::Mark() const {
 }
 
 size_t SendsAtOnce(const Member& worker, Urgency urgency) {
-  const uint64_t most =
-      urgency <= Urgency::kSegment ? kUrgentCopiesForEachLink : kCopiesForEachLink;
-  const uint64_t for_link = std::clamp<uint64_t>(
-      worker.heartbeat.memory_bytes() / kMemoryForEachCopy, kCopiesForEachLink, most);
-  return std::max<size_t>(2, for_link / std::max(worker.heartbeat.link_users(), 1U));
+  const size_t for_link = StreamsForLink(worker, urgency);
+  const size_t least = urgency <= Urgency::kLastSegment ? kRescuesThatFillALink : 2;
+  return std::max<size_t>(least, for_link / std::max(worker.heartbeat.link_users(), 1U));
 }
 
 Task<> CopyBatch::Watch() {
@@ -140,6 +147,17 @@ struct Copier::Order {
   pb::CopyBlob request;
   const Member* destination = nullptr;
   std::deque<Passage> passages;
+  Signal hurried;
+
+  // Other destinations have become possible since it began.
+  void Hurry(int new_timeout) {
+    if (timeout == 0) timeout = new_timeout;
+    hurried.NotifyAll();
+  }
+
+  Task<> UntilHurried() {
+    while (timeout == 0) co_await hurried.Wait();
+  }
 
   [[nodiscard]] WorkerId source() const { return WorkerId(request.sources(0).id()); }
 };
@@ -237,19 +255,32 @@ const Member* Copier::ChooseDestination(Cargo cargo, std::span<const WorkerId> a
     return urgency != Urgency::kCommit && urgency <= Urgency::kLastCopy &&
            receiving_[worker.id()].load >= SendsAtOnce(worker, urgency);
   };
+  // The end of a copy frees a place at both of its ends, so the two would pair up again and again.
+  // Only a few links could then make good the loss of either.
+  const bool is_spare = !fleet_.is_for_job && urgency > Urgency::kSegment && !apart.empty();
+  std::vector<WorkerId>* const chosen = is_spare ? &sending_[apart.front()].chosen : nullptr;
+  const auto load_of = [&](WorkerId worker) {
+    const size_t repeats = chosen == nullptr ? 0 : std::ranges::count(*chosen, worker);
+    return receiving_[worker].load + std::min(repeats, kRepeatsCountedMax);
+  };
   const auto bid = [&](const Member& worker) -> std::optional<Bid> {
     if (tried.contains(worker.id()) || !HasRoom(worker, cargo, urgency)) return std::nullopt;
     return Bid{.is_late = worker.late() || !worker.live || has_enough(worker.id()) ||
                           is_busy(worker) || fleet_.host.Now() < receiving_[worker.id()].slow_until,
-               .load = static_cast<int64_t>(receiving_[worker.id()].load),
+               .load = static_cast<int64_t>(load_of(worker.id())),
                .turn = static_cast<uint64_t>(10 * membership.disks().Fullness(worker.id()))};
   };
   const std::vector<Location> holders = LocationsOf(membership, apart);
-  return candidates_.Place({.holders = holders,
-                            .set_size = set_size,
-                            .chance = fleet_.host.Random(),
-                            .compared = kDestinationsCompared},
-                           bid);
+  const Member* const destination = candidates_.Place({.holders = holders,
+                                                       .set_size = set_size,
+                                                       .chance = fleet_.host.Random(),
+                                                       .compared = kDestinationsCompared},
+                                                      bid);
+  if (chosen != nullptr && destination != nullptr) {
+    if (chosen->size() == kDestinationsCompared) chosen->erase(chosen->begin());
+    chosen->push_back(destination->id());
+  }
+  return destination;
 }
 
 // A worker's load is the copies that it receives beyond those that fill its link. A slow one is
@@ -297,7 +328,7 @@ bool Copier::AreManySlowBeside(WorkerId receiver) const {
     return in.first != receiver && fleet_.host.Now() < in.second.slow_until;
   };
   const size_t slow = std::ranges::count_if(receiving_, is_slow);
-  return kMachinesForEachSlowOne * slow >= fleet_.membership.MachinesUsable();
+  return kWorkersForEachSlowOne * slow >= fleet_.membership.Usable().size();
 }
 
 // Another receiver is no help if the source is slow. So a copy is compared with those from the same
@@ -326,19 +357,32 @@ Task<> Copier::ThrowIfOutrun(const Order& order) {
 }
 
 // A machine that vanishes closes no connection.
-Task<> Copier::ThrowIfItStalls(const Order& order) {
-  if (order.urgency == Urgency::kCommit) return ThrowIfItDawdles(order);
+Task<> Copier::ThrowIfItStalls(Order& order) {
+  if (order.urgency == Urgency::kCommit) co_return co_await ThrowIfItDawdles(order);
   // Where another worker could take its place, one that is probably gone is not waited for.
   const auto watch = [&](const Member& worker, bool has_rivals) {
     if (!has_rivals || order.timeout == 0) return ThrowOnceMissed(fleet_, worker);
     return Race(fleet_.host, ThrowOnceMissed(fleet_, worker),
                 ThrowOnceProbablyGone(fleet_, worker));
   };
-  const Member& source = *fleet_.membership.Find(order.source());
-  Task<> missed = Race(fleet_.host, watch(source, order.request.sources_size() > 1),
-                       watch(*order.destination, /*has_rivals=*/true));
-  if (order.timeout == 0) return missed;
-  return Race(fleet_.host, ThrowIfOutrun(order), std::move(missed));
+  const auto missed = [&] {
+    const Member& source = *fleet_.membership.Find(order.source());
+    return Race(fleet_.host, watch(source, order.request.sources_size() > 1),
+                watch(*order.destination, /*has_rivals=*/true));
+  };
+  if (order.timeout == 0) co_await Race(fleet_.host, missed(), order.UntilHurried());
+  co_await Race(fleet_.host, ThrowIfOutrun(order), missed());
+}
+
+// A few streams from each of its workers would overflow a machine's link. Beyond one for each,
+// there are as many as a slow worker can take up.
+Task<> Copier::EnterSharedLink(Order& order, const Member& worker, bool sends) {
+  if (fleet_.is_for_job || !announcer_.SharesItsLink(worker)) co_return;
+  const size_t streams = std::max(StreamsForLink(worker, order.urgency),
+                                  announcer_.WorkersOn(worker.machine()).size() + 2);
+  Gate& gate = (sends ? links_out_ : links_in_)[worker.machine()];
+  gate.limit = sends ? streams : 2 * streams;
+  co_await order.passages.emplace_back(gate, order.is_scattered).Enter(order.urgency);
 }
 
 Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency urgency,
@@ -378,6 +422,8 @@ Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency 
     }
   }
 
+  co_await EnterSharedLink(*order, *membership.Find(sources.front()), /*sends=*/true);
+
   pb::CopyBlob& request = order->request;
   request.set_slack_ms(TimeForStalls(fleet_) / 2 / 1ms);
   request.set_link_class(LinkClassOf(urgency, order->is_scattered));
@@ -395,6 +441,7 @@ Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency 
   Passage& in = order->passages.emplace_back(receiving_[destination->id()], fills_gaps);
   const Instant slow_until = receiving_[destination->id()].slow_until;
   co_await in.Enter(urgency);
+  co_await EnterSharedLink(*order, *destination, /*sends=*/false);
   if (timeout > 0 && receiving_[destination->id()].slow_until > slow_until) co_return false;
   if (!fleet_.IsAtHand(*destination) || !HasRoom(*destination, cargo, urgency)) co_return false;
   if (batch != nullptr && batch->called_off()) co_return false;
@@ -416,7 +463,7 @@ Task<bool> Copier::Begin(std::unique_ptr<Order> order, CargoKey key, CopyBatch* 
   ongoing_.emplace(key, copy);
   copy->destination = order->destination;
   copy->incarnation = order->destination->heartbeat.incarnation();
-  copy->may_dawdle = order->timeout == 0;
+  copy->order = order.get();
   const Priority priority =
       order->urgency <= Urgency::kLastCopy ? Priority::kInteractive : fleet_.host.priority();
   carriers_.Spawn(AtPriority(fleet_.host, priority, CarryOn(std::move(order), copy)));
@@ -427,6 +474,8 @@ Task<bool> Copier::Carry(std::unique_ptr<Order> order) {
   Membership& membership = fleet_.membership;
   const Member& destination = *order->destination;
   const Instant began = fleet_.host.Now();
+  const LinkAnnouncer::Copy announced(announcer_, *membership.Find(order->source()), destination,
+                                      order->request.link_class());
   const Result<> copied = co_await Try(Race(
       fleet_.host,
       Ask(fleet_.rpc, destination.peer(), order->request, kDefaultTimeout + TimeForStalls(fleet_)),
@@ -457,6 +506,7 @@ Task<bool> Copier::Carry(std::unique_ptr<Order> order) {
 
 Task<> Copier::CarryOn(std::unique_ptr<Order> order, std::shared_ptr<Ongoing> copy) {
   copy->made = co_await Carry(std::move(order));
+  copy->order = nullptr;
   copy->ended_at = fleet_.host.Now();
   copy->ended.NotifyAll();
 }
@@ -480,7 +530,7 @@ std::shared_ptr<Copier::Ongoing> Copier::EarlierCopy(Cargo cargo, std::span<cons
   const auto [first, last] = ongoing_.equal_range(KeyOf(cargo));
   for (const auto& [key, copy] : std::ranges::subrange(first, last)) {
     const Member& destination = *copy->destination;
-    const bool may_be_late = hurries && copy->may_dawdle && !copy->ended_at;
+    const bool may_be_late = hurries && !copy->ended_at && copy->order->urgency > Urgency::kDataset;
     const bool counts = destination.takes_work() && !destination.disk_fails() &&
                         !IsProbablyGone(fleet_.membership, destination) &&
                         !HasMachine(LocationsOf(fleet_.membership, apart), LocationOf(destination));
@@ -493,6 +543,11 @@ Task<std::optional<WorkerId>> Copier::Copy(Cargo cargo, std::vector<WorkerId> so
                                            std::vector<WorkerId> apart, Urgency urgency,
                                            size_t set_size, CopyBatch* batch) {
   const size_t machines = fleet_.membership.MachinesUsable();
+  const auto is_among_them = [this](WorkerId holder) {
+    const Member* const member = fleet_.membership.Find(holder);
+    return member != nullptr && !announcer_.WorkersOn(member->machine()).empty();
+  };
+  const size_t taken = std::ranges::count_if(apart, is_among_them);
   for (std::set<WorkerId> tried; tried.size() < kTriesMax;) {
     const Member* destination = nullptr;
     const auto choose = [&] {
@@ -501,12 +556,12 @@ Task<std::optional<WorkerId>> Copier::Copy(Cargo cargo, std::vector<WorkerId> so
                                : ChooseDestination(cargo, apart, tried, urgency, set_size);
     };
     // The last that could take it is given all the time that it needs.
-    const bool has_rivals =
-        tried.size() + 1 < kTriesMax && tried.size() + apart.size() + 1 < machines;
+    const bool has_rivals = tried.size() + 1 < kTriesMax && tried.size() + taken + 1 < machines;
     const bool hurries =
         urgency == Urgency::kCommit || (urgency <= Urgency::kDataset && batch != nullptr);
     const int timeout = hurries && has_rivals ? 1 << tried.size() : 0;
     if (const std::shared_ptr<Ongoing> earlier = EarlierCopy(cargo, apart, timeout > 0)) {
+      if (timeout > 0 && !earlier->ended_at) earlier->order->Hurry(timeout);
       if (co_await Await(KeyOf(cargo), earlier, batch)) co_return earlier->destination->id();
       tried.insert(earlier->destination->id());
       continue;

@@ -11,12 +11,14 @@
 #include <optional>
 #include <set>
 #include <span>
+#include <string>
 #include <unordered_map>
 #include <utility>
 #include <vector>
 
 #include "cluster/coordinator/documents/fleet.h"
 #include "cluster/coordinator/membership/placement_candidates.h"
+#include "cluster/coordinator/replicas/link_announcer.h"
 #include "cluster/protocol/blobs.pb.h"
 #include "cluster/protocol/ids.h"
 #include "runtime/base/signal.h"
@@ -169,6 +171,7 @@ class Copier {
     Instant slow_until = Instant::min();       // Of a receiver that has dawdled.
     Instant last_made_began = Instant::min();  // Of the youngest copy that a receiver has made.
     uint64_t last_made_bytes = 0;
+    std::vector<WorkerId> chosen;  // The destinations of a source's latest spares.
     TurnLine line;
 
     [[nodiscard]] size_t RunningUpTo(Urgency urgency) const;
@@ -181,7 +184,7 @@ class Copier {
   struct Ongoing {
     const Member* destination = nullptr;
     uint64_t incarnation = 0;  // Of the destination.
-    bool may_dawdle = false;
+    Order* order = nullptr;    // Until it ends.
     bool made = false;
     std::optional<Instant> ended_at;
     Signal ended;
@@ -202,13 +205,14 @@ class Copier {
   Task<bool> Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency urgency,
                       std::function<const Member*()> choose, CopyBatch* batch, int timeout = 0,
                       bool is_retry = false);
+  Task<> EnterSharedLink(Order& order, const Member& worker, bool sends);
   Task<bool> Begin(std::unique_ptr<Order> order, CargoKey key, CopyBatch* batch);
   Task<bool> Carry(std::unique_ptr<Order> order);
   Task<> CarryOn(std::unique_ptr<Order> order, std::shared_ptr<Ongoing> copy);
   Task<bool> Await(CargoKey key, std::shared_ptr<Ongoing> copy, const CopyBatch* batch);
   [[nodiscard]] std::shared_ptr<Ongoing> EarlierCopy(Cargo cargo, std::span<const WorkerId> apart,
                                                      bool hurries) const;
-  Task<> ThrowIfItStalls(const Order& order);
+  Task<> ThrowIfItStalls(Order& order);
   Task<> ThrowIfItDawdles(const Order& order);
   Task<> ThrowIfOutrun(const Order& order);
   [[nodiscard]] bool AreManySlowBeside(WorkerId receiver) const;
@@ -225,6 +229,9 @@ class Copier {
   uint64_t stored_share_ = 0;
   std::unordered_map<WorkerId, Gate> sending_;  // By worker. So is the next.
   std::unordered_map<WorkerId, Gate> receiving_;
+  std::map<std::string, Gate> links_out_;  // By machine, if it has several workers. So is the next.
+  std::map<std::string, Gate> links_in_;
+  LinkAnnouncer announcer_{fleet_};
   uint64_t unwritten_bytes_ = 0;
   uint64_t bytes_given_ = 0;
   uint64_t bytes_copied_ = 0;

@@ -47,6 +47,10 @@ bool AreOneAfterAnother(const std::map<WorkerId, Duration>& silences) {
 
 }  // namespace
 
+Duration SilenceAgainstGraces(const Membership& membership, WorkerId worker) {
+  return membership.Silence(worker) - membership.slack();
+}
+
 bool HasJustFallenSilent(const Membership& membership, const Member& worker) {
   return !worker.live && !worker.stalls && worker.duty == Duty::kServes &&
          membership.Silence(worker.id()) < kRestartMax;
@@ -58,6 +62,10 @@ bool IsProbablyGone(const Membership& membership, const Member& worker) {
     return one.duty == Duty::kLeaves || HasJustFallenSilent(membership, one);
   };
   return worker.drains() || std::ranges::any_of(std::views::values(membership.members()), is_going);
+}
+
+bool IsExpectedToAnswer(const Membership& membership, const Member& worker) {
+  return MayAnswer(worker) && !IsProbablyGone(membership, worker);
 }
 
 bool LossesPileUp(const Membership& membership, const std::vector<WorkerId>& listed) {

@@ -269,14 +269,14 @@ Task<> Survey::Ask(Fleet fleet, WorkerId id, Duration timeout) {
       membership.NoteAnswer(id, held.ok());
     }
     asked_in_vain_ |= !held.ok();
-    answer.is_heard = MayAnswer(*member) && !IsProbablyGone(membership, *member);
+    answer.is_heard = IsExpectedToAnswer(membership, *member);
     if (held.ok()) {
       fingerprint_ += FingerprintOf(*member, held.value().name_sum());
       answer.held = std::move(held.value());
       answer.disk_failed = member->FailedItsTest();
     }
   }
-  answer.silence = membership.Silence(id) - (grace_ > 0s ? membership.slack() : 0s);
+  answer.silence = grace_ > 0s ? SilenceAgainstGraces(membership, id) : membership.Silence(id);
   answer.is_draining = membership.Drains(id);
   answer.is_maintained = grace_ > 0s && membership.IsInMaintenance(id) && !membership.IsLive(id);
   std::vector<uint64_t> strays = co_await Note(fleet.host, std::move(answer));

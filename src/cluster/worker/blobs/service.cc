@@ -9,6 +9,7 @@
 #include "cluster/protocol/blob_names.h"
 #include "cluster/protocol/blobs.pb.h"
 #include "cluster/protocol/ids.h"
+#include "cluster/protocol/link_news.pb.h"
 #include "cluster/protocol/load_blocks.h"
 #include "cluster/protocol/timing.h"
 #include "cluster/store/remote_blobs.h"
@@ -70,10 +71,10 @@ Task<> StoreFrames(WorkerContext& worker, const pb::Blob& blob, FrameSource sour
 }
 
 // Left to itself, TCP fills a link's queue until that drops packets, and crowds out the pulls.
-uint64_t FetchStepBytes(const WorkerContext& worker) {
+uint64_t FetchStepBytes(const WorkerContext& worker, uint64_t fetches) {
   const uint64_t window =
       std::max<uint64_t>(worker.memory.WavePullWindowBytes(), kLinkWindowBytes / worker.link_users);
-  const uint64_t sharers = worker.counters.fetches * (worker.counters.pullers > 0 ? 2 : 1);
+  const uint64_t sharers = std::max<uint64_t>(fetches, 1) * (worker.counters.pullers > 0 ? 2 : 1);
   return RoundUp(window / sharers, 64 * kKiB);
 }
 
@@ -119,37 +120,60 @@ class Fetcher {
       : worker_(&worker), host_(&worker.host), sources_(std::move(sources)), caller_(&caller) {}
 
   // For a coordinator. Its copy ends once it closes the call.
-  Fetcher(WorkerContext& worker, const pb::CopyBlob& request, Channel& caller)
+  // `repairs` counts the worker's fetches of blocks that jobs yield to.
+  Fetcher(WorkerContext& worker, const pb::CopyBlob& request, Channel& caller, uint64_t& repairs)
       : Fetcher(worker, {request.sources().begin(), request.sources().end()}, caller) {
     slack_ = 1ms * request.slack_ms();
     class_ = request.link_class() == pb::LINK_JOB ? LinkClassOfJob(*host_) : request.link_class();
     ends_with_call_ = true;
+    if (class_ > pb::LINK_JOB) repairs_ = &repairs;
   }
 
   Task<> Fetch(const pb::Blob& blob) {
     co_await ShowLife(*host_, *caller_, shown_);
     if ((co_await Try(host_->Offload([&] { worker_->blobs.Confirm(blob); }))).ok()) co_return;
-    LinkShare::Transfer transfer(worker_->link_in, class_, blob.size());
-    co_await AwaitTurn(*host_, transfer, *caller_);
+    std::optional<LinkShare::Transfer> transfer;
+    // A woven segment is dear to open, so it comes in one step.
+    const bool is_block = blob.name().starts_with(kBlockNamePrefix);
+    co_await TakeTurn(transfer, is_block ? std::min(blob.size(), StepBytes()) : blob.size());
     RemoteBlobStream stream(worker_->rpc, blob, sources_, 0, blob.size(), kFrameHoldTimeout,
                             slack_);
     stream.set_link_class(class_);
-    // A woven segment is dear to open, so it comes in one step.
-    const bool is_block = blob.name().starts_with(kBlockNamePrefix);
     const Counted fetch(worker_->counters.fetches, is_block ? 1 : 0);
-    if (is_block) stream.GoInSteps([this] { return FetchStepBytes(*worker_); });
+    std::optional<Counted> repair;
+    if (is_block && repairs_ != nullptr) repair.emplace(*repairs_);
+    if (is_block) stream.GoInSteps([this] { return StepBytes(); });
     FrameSource source{.next = std::bind_front(&Fetcher::Next, this, std::ref(stream)),
                        .try_next = std::bind_front(&RemoteBlobStream::TryNext, &stream)};
     uint64_t noted = 0;
     const auto moved = [&](uint64_t bytes) {
-      transfer.NoteMoved(bytes - std::exchange(noted, bytes));
-      return AwaitBytes(stream);
+      transfer->NoteMoved(bytes - std::exchange(noted, bytes));
+      const bool is_between_steps = is_block && bytes > 0 && !stream.is_arriving();
+      if (class_ != pb::LINK_JOB || !is_between_steps) return AwaitBytes(stream);
+      return AwaitNextStep(stream, transfer, blob.size() - bytes);
     };
     co_await StoreFrames(*worker_, blob, std::move(source), moved);
-    transfer.NoteMoved(blob.size() - noted);
+    transfer->NoteMoved(blob.size() - noted);
   }
 
  private:
+  // Jobs' fetches mostly wait while there are repairs, so they take none of the repairs' window.
+  [[nodiscard]] uint64_t StepBytes() const {
+    return FetchStepBytes(*worker_, repairs_ != nullptr ? *repairs_ : worker_->counters.fetches);
+  }
+
+  Task<> TakeTurn(std::optional<LinkShare::Transfer>& transfer, uint64_t bytes) {
+    transfer.emplace(worker_->link_in, class_, bytes);
+    co_await AwaitTurn(*host_, *transfer, *caller_);
+  }
+
+  // A job's copy may have begun before the healer's, and then have waited long at its source.
+  Task<> AwaitNextStep(RemoteBlobStream& stream, std::optional<LinkShare::Transfer>& transfer,
+                       uint64_t bytes_left) {
+    co_await TakeTurn(transfer, std::min(bytes_left, StepBytes()));
+    co_await AwaitBytes(stream);
+  }
+
   // A caller sends nothing while it waits.
   Task<> ThrowOnceClosed() {
     while (caller_->Quiet()) {
@@ -181,6 +205,7 @@ class Fetcher {
   Duration slack_{};
   pb::LinkClass class_ = pb::LINK_UNSHARED;
   bool ends_with_call_ = false;
+  uint64_t* repairs_ = nullptr;  // If this is one.
 };
 
 class BlobService {
@@ -196,7 +221,7 @@ class BlobService {
 
   Task<> Copy(const pb::CopyBlob& request, Caller caller) {
     caller.Require(pb::Claims::CLUSTER, 0);
-    Fetcher fetcher(*worker_, request, caller.channel);
+    Fetcher fetcher(*worker_, request, caller.channel, repairs_);
     for (int index = 0; index <= request.more_size(); ++index) {
       const pb::Blob& blob = index == 0 ? request.blob() : request.more(index - 1);
       co_await fetcher.Fetch(blob);
@@ -246,6 +271,17 @@ class BlobService {
     }
   }
 
+  Task<pb::Empty> NoteLinkNews(const pb::LinkNews& news) {
+    const auto note = [&](LinkShare& link, const pb::LinkLoad& load) {
+      link.NoteMachinesLoad({.most_urgent = load.most_urgent(),
+                             .is_full_of_rescues = load.is_full_of_rescues(),
+                             .has_turn = news.has_turn()});
+    };
+    note(worker_->link_in, news.in());
+    note(worker_->link_out, news.out());
+    co_return pb::Empty();
+  }
+
   Task<> List(const pb::ListBlobs& request, Caller caller) {
     caller.Require(pb::Claims::CLUSTER, 0);
     const OwnerId owner(request.owner());
@@ -293,6 +329,7 @@ class BlobService {
   }
 
   WorkerContext* worker_;
+  uint64_t repairs_ = 0;  // See Fetcher.
 };
 
 }  // namespace
@@ -316,6 +353,7 @@ Task<> ServeBlobs(WorkerContext& worker) {
   worker.server.Handle(service, &BlobService::Put);
   worker.server.Handle(service, &BlobService::Copy);
   worker.server.Handle(service, &BlobService::Read);
+  worker.server.Handle(service, &BlobService::NoteLinkNews);
   worker.server.Handle(service, &BlobService::List);
   co_await Forever();
 }
