@@ -6,7 +6,7 @@ import time
 from dataclasses import dataclass
 from functools import partial
 
-from checker.history import ADDRESS_GRACE_S
+from checker.history import ADDRESS_GRACE_S, now
 from checker.patience import Patience, is_answered
 from checker.session import Session
 
@@ -51,17 +51,17 @@ class Endings:
         ending = self.draw.choice(["revoke", "unshare", "remove"])
         reader = session.share(job, self.guest) if ending == "unshare" else session.lend_token()
         if reader:
-            addresses = reader.addresses(job)
-            self._read(reader, job, addresses)
+            asked, addresses = now(), reader.addresses(job)
+            self._read(reader, job, addresses, asked)
             withdraw = partial(session.withdraw, reader.grant)
             self.patience.until_answered(remove if ending == "remove" else withdraw)
             reader.fetch(job, 0)
             time.sleep(ADDRESS_GRACE_S)
-            self._read(reader, job, addresses)
+            self._read(reader, job, addresses, asked)
         self.patience.until_answered(remove)
         session.delete_source((dataset, DATASET_BYTES))
 
-    def _read(self, reader: Session, job: str, addresses: list[str]) -> None:
+    def _read(self, reader: Session, job: str, addresses: list[str], asked: float) -> None:
         for address in addresses:
-            reader.fetch_signed(job, address)
+            reader.fetch_signed(job, address, asked)
         self.draw.choice([reader.cat, reader.manifest, reader.status])(job)

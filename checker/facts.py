@@ -236,7 +236,12 @@ class History:
                 job.retire(submits[series], its_jobs)
 
     def _is_rightly_refused(self, event: Event) -> bool:
-        return not state_shown(event) and event.end > first_begin(self.withdrawals[event.grant])
+        """A restore ends the addresses that were signed before it."""
+        asked = event.sent.get("asked", NEVER)
+        restores = (e for e in self._restores if event.status == 403 and asked < e.end)
+        return not state_shown(event) and event.end > first_begin(
+            [*self.withdrawals[event.grant], *restores]
+        )
 
     def is_too_late(self, event: Event) -> bool:
         """Whether its token or share had surely ended."""

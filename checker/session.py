@@ -167,9 +167,10 @@ class Session:
         path = f"{ticket['path'].rstrip('/')}/{shard_name(0)}"
         return [path, self.client.http("GET", path).url]
 
-    def fetch_signed(self, job: str, address: str) -> Event:
+    def fetch_signed(self, job: str, address: str, asked: float) -> Event:
+        """`asked` is when the address was asked for."""
         begin, answer = now(), replace(self.client, token="").http("GET", address)
-        sent, got = {"shard": 0}, content(answer)
+        sent, got = {"shard": 0, "asked": asked}, content(answer)
         return self.record("read", begin, answer, job=job, via="address", sent=sent, got=got)
 
     def note_calm(self) -> None:

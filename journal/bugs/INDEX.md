@@ -58,6 +58,7 @@
 | [A node that is briefly cut off in a stop waits for its whole notice](drains/cut-node-misses-the-farewell.md) | minor | 0.6.0 |
 | [A deletion on a machine that had left held up the next notice](drains/deletion-holds-up-a-notice.md) | minor | 0.5.0 |
 | [A sound cluster's stop takes the whole notice beside a node that stops at once](drains/empty-machine-slows-a-stop.md) | minor | 0.6.0 |
+| [The last metadata host in maintenance waits out its notice](drains/last-host-in-maintenance-waits-out-its-notice.md) | minor | 0.6.0 |
 | [A node in maintenance logged `node_drained` with all its data](drains/maintained-node-says-drained.md) | minor | 0.6.0 |
 | [A very slow disk reopened its finished drain](drains/slow-disk-reopens-its-drain.md) | minor | 0.5.0 |
 | [A host left undrained, and its last word was `node_drained`](drains/undrained-host-logs-drained.md) | minor | 0.5.0 |
@@ -830,6 +831,7 @@
 | bug | severity | fixed in |
 |---|---|---|
 | [The checker's census called an unread flipped bit a missing copy](tests/census-counts-unread-damage.md) | minor | 0.5.0 |
+| [The checker expected signed addresses to outlast a restore](tests/checker-expects-addresses-to-outlast-a-restore.md) | minor | 0.6.0 |
 | [The crowd test no longer caught its planted bug](tests/crowd-test-misses-its-bug.md) | minor | 0.5.0 |
 | [The checker accepted any expiry once a clock had been set](tests/expiry-unchecked-under-clock-faults.md) | minor | 0.3.0 |
 | [A fault test failed when its load happened to make no early read](tests/fault-test-without-an-early-read.md) | minor | 0.3.0 |

@@ -419,6 +419,12 @@ def test_right_copies_pass_beside_leftovers():
     assert broken_promises(census(leftovers, draining=["e"])) == set()
 
 
+@pytest.mark.parametrize(("asked", "broken"), [(2, set()), (4, {12})])
+def test_a_restore_ends_only_the_addresses_from_before_it(asked, broken):
+    refused = read(13, [], {"shard": 0, "asked": asked}, status=403, via="address")
+    assert broken_promises({"new": refused}) == broken
+
+
 def test_a_restore_may_forget_what_came_after_its_backup():
     assert broken_promises(rollback(5, 9) | side_job(6, "k", gone=12, seed="s")) == set()
     assert broken_promises(rollback(5, 9) | dataset_gone(12)) == set()

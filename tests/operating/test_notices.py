@@ -161,15 +161,24 @@ def test_a_node_in_maintenance_stops_without_a_drain(start):
     assert "node_drained" not in log_of(nodes, 1)
 
 
-def test_so_do_all_nodes_that_are_in_maintenance_and_signalled_together(make_nodes):
+@pytest.mark.parametrize("stalls", [False, True], ids=["plain", "a coordinator stalls"])
+def test_so_do_all_nodes_that_are_in_maintenance_and_signalled_together(make_nodes, stalls):
     nodes = make_nodes(named=3)
     for index in range(4):
         flags = f"--machine=m{index}", "--drain-on-term=100"
         nodes.launch(index, "--listen", nodes.host(index), *flags)
     nodes.await_workers(4)
     nodes.run("dataset", "add", "data", "-", input=b"".join(RECORDS))
+    [coordinator] = nodes.processes(1, "coordinators")
+    if stalls:
+        coordinator.pause()
     nodes.run("maintain", *(one["name"] for one in nodes.json("workers")["workers"]), "--for=1h")
-    nodes.stop()
+    for node in nodes.running.values():
+        node.terminate()
+    if stalls:
+        await_stop(nodes, 0, 2, 3)
+        coordinator.resume()
+    await_stop(nodes, 0, 1, 2, 3)
     assert [index for index in range(4) if "drain_given_up" in log_of(nodes, index)] == []
 
 

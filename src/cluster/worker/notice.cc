@@ -105,9 +105,7 @@ Task<> NoticeGiver::UntilFree() {
     }
     const std::string awaited = co_await WhatIsAwaited();
     is_drained_ = awaited.empty();
-    const bool keeps_data = std::ranges::any_of(
-        calls_, [this](const LastCall& call) { return RecentReply(call).keeps_data(); });
-    const Verdict verdict{awaited, is_drained_ && keeps_data};
+    const Verdict verdict{awaited, is_in_maintenance_};
     if (!node_.workers.empty() && std::exchange(shown, verdict) != verdict) verdict.Log(*host_);
     if (is_drained_ && (!own || RecentReply(calls_[*own]).host_is_free())) co_return;
   }
@@ -116,12 +114,20 @@ Task<> NoticeGiver::UntilFree() {
 Task<std::string> NoticeGiver::WhatIsAwaited() {
   if (node_.workers.empty()) co_return "";
   std::vector<std::string> waits;
+  bool keeps_data = false;
   for (const LastCall& call : calls_) {
-    if (const auto reply = RecentReply(call); reply.has_waits_for())
-      waits.push_back(reply.waits_for());
+    const pb::NodeStatusReply reply = RecentReply(call);
+    if (reply.has_waits_for()) waits.push_back(reply.waits_for());
+    keeps_data |= reply.keeps_data();
   }
-  // One coordinator's verdict that the workers are drained, the empty text, is enough.
-  if (!waits.empty()) co_return std::ranges::min(waits);
+  if (!waits.empty()) {
+    // One coordinator's verdict that the workers are drained, the empty text, is enough.
+    const std::string wait = std::ranges::min(waits);
+    is_in_maintenance_ = wait.empty() && keeps_data;
+    co_return wait;
+  }
+  // The other hosts may have left on the same verdict, and then no new one can come.
+  if (is_in_maintenance_) co_return "";
   if (std::ranges::any_of(calls_, [](const LastCall& call) { return !call.began; }))
     co_return "the next check";
   if (!co_await node_.holds_data()) co_return "";

@@ -59,6 +59,7 @@ class NoticeGiver {
   std::vector<bool> refusing_;   // Whether each takes a folder of this node for a stranger's.
   Instant plain_stop_until_ = Instant::min();
   bool is_drained_ = node_.workers.empty();
+  bool is_in_maintenance_ = false;  // By the last verdict since SIGTERM.
   Signal replied_;
 };
 
