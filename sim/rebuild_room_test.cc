@@ -194,26 +194,34 @@ TEST(RebuildRoom, OutlastsARestart) {
   EXPECT_EQ(Play(1, unequal, RestartAllBesideWaitingJobs).violation, "");
 }
 
-Task<> RestartAllBesideAWaitingLoad(Cluster& cluster, ApiClient& api) {
+Task<> RestartAllBesideAWaitingLoad(bool workers_first, Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", kDataBytes, 40);
   co_await Fill(cluster, api, "data", 0);
   TaskGroup load(cluster.client);
   load.Spawn(AddDataset(api, "other", kDiskBytes / 2, 200));
   co_await cluster.client.Sleep(5s);
-  for (Server& coordinator : cluster.coordinators) coordinator.Halt(false);
-  for (Server* worker : cluster.Workers()) {
-    worker->Halt(false);
-    worker->Resume(false);
+  std::vector<Server*> first = cluster.Workers();
+  std::vector<Server*> last;
+  for (Server& coordinator : cluster.coordinators) last.push_back(&coordinator);
+  if (!workers_first) std::swap(first, last);
+  for (Server* server : last) server->Halt(false);
+  for (Server* server : first) {
+    server->Halt(false);
+    server->Resume(false);
   }
   co_await cluster.client.Sleep(5s);
-  for (Server& coordinator : cluster.coordinators) coordinator.Resume(false);
+  for (Server* server : last) server->Resume(false);
   co_await cluster.client.Sleep(10s);
-  const std::string problems = co_await Problems(cluster);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(problems, "[]"), kLack);
+  EXPECT_EQ(load.running(), 1);
+  EXPECT_EQ(co_await Problems(cluster), "[]");
+  WorstTwo(cluster);  // It expects room after that loss.
 }
 
-TEST(OpenBug, ALoadThatWaitsThroughARestartLeavesTheRoomForRebuilds) {
-  EXPECT_EQ(Play(1, EqualDisks(4), RestartAllBesideAWaitingLoad).violation, "");
+TEST(RebuildRoom, IsKeptFromALoadThatWaitsThroughARestart) {
+  for (const bool workers_first : {true, false}) {
+    SCOPED_TRACE(workers_first);
+    PlaySeeds(EqualDisks(4), std::bind_front(RestartAllBesideAWaitingLoad, workers_first));
+  }
 }
 
 Task<> FillAfterADeath(std::string racks, Cluster& cluster, ApiClient& api) {

@@ -122,7 +122,7 @@
 | [A removed cache's epoch was lost if its file was written again with the same bytes](healing/removed-cache-with-a-rewritten-file.md) | failure | 0.5.0 |
 | [Reading a source again needed one roomy disk, and took the reserve](healing/rereading-and-full-disks.md) | failure | 0.5.0 |
 | [A restart forgot the room for rebuilds](healing/restart-forgets-the-room-for-rebuilds.md) | failure | 0.6.0 |
-| [A restart let a waiting load take the room for rebuilds](healing/restart-lets-a-load-take-the-room.md) | failure | open |
+| [A restart let a waiting load take the room for rebuilds](healing/restart-lets-a-load-take-the-room.md) | failure | 0.6.0 |
 | [Room was kept for the average loss of equal disks and racks](healing/room-was-kept-for-the-average-loss.md) | failure | 0.6.0 |
 | [After two losses, healing took the room for rebuilds](healing/second-copies-take-the-room-for-rebuilds.md) | failure | 0.5.0 |
 | [One small disk stopped jobs and loads](healing/small-disk-stops-jobs-and-loads.md) | failure | 0.3.0 |

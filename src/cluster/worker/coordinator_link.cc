@@ -38,6 +38,7 @@ void CoordinatorLink::NoteAccepted(size_t index, const pb::HeartbeatReply& reply
   heard_at_[index] = host.Now();
   score_.RaiseTo(reply.score(), host.Now());
   if (reply.has_disk_bytes_kept()) disk_bytes_kept_ = reply.disk_bytes_kept();
+  knows_disk_bytes_kept_ |= reply.has_disk_bytes_kept();
   if (reply.make_way()) make_way_until_ = host.Now() + (2 * kHeartbeatInterval);
   if (const int64_t time = reply.unix_seconds(); time != 0) {
     clock_offsets_[index] = (time * 1s) - host.Now().time_since_epoch();
@@ -70,6 +71,18 @@ Task<> CoordinatorLink::SendHeartbeatsTo(size_t index,
     }
     failing = reply.ok() ? "" : reply.error().what();
     co_await host.Sleep(reply.ok() ? kHeartbeatInterval : kHeartbeatInterval / 2);
+  }
+}
+
+Task<> CoordinatorLink::UntilDiskBytesKeptAreKnown() {
+  Host& host = rpc_->host();
+  const Instant latest = host.Now() + (3 * kHeartbeatInterval);
+  while (!knows_disk_bytes_kept_) {
+    if (host.Now() >= latest) {
+      throw Error(ErrorKind::kUnavailable,
+                  "the worker has restarted, and no coordinator has told it what room to keep");
+    }
+    co_await host.Sleep(kHeartbeatInterval / 10);
   }
 }
 

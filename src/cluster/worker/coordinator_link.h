@@ -55,6 +55,12 @@ class CoordinatorLink {
   // Whether a coordinator says that small jobs are arriving among large ones.
   [[nodiscard]] bool MustMakeWay() const { return rpc_->host().Now() < make_way_until_; }
 
+  // Has this worker keep nothing until a coordinator says otherwise.
+  void KeepNoDiskBytes() { knows_disk_bytes_kept_ = true; }
+
+  // Throws kUnavailable if no coordinator tells the figure soon.
+  Task<> UntilDiskBytesKeptAreKnown();
+
   // See HeartbeatReply. Any thread may ask.
   [[nodiscard]] uint64_t disk_bytes_kept() const { return disk_bytes_kept_; }
 
@@ -79,6 +85,7 @@ class CoordinatorLink {
   Instant make_way_until_;
   Score score_;
   std::atomic<uint64_t> disk_bytes_kept_ = 0;
+  bool knows_disk_bytes_kept_ = false;
   std::vector<Duration> clock_offsets_;  // Each coordinator's Unix time less our Now().
 };
 

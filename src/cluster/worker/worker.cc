@@ -128,6 +128,7 @@ Task<> RunWorker(Host& host, Disk& disk, Listener& rpc_listener, Listener& http_
   RpcClient rpc(host, MakeClusterPass(options.secret), options.address,
                 memory.PackerLanes(host.cores()));
   CoordinatorLink coordinators(rpc, options.coordinators);
+  if (folder_is_new) coordinators.KeepNoDiskBytes();  // No epoch has counted on its disk.
   RpcServer server(host, options.secret, id, [&] { return coordinators.UnixSeconds(); });
   server.set_packer(rpc.packer());
   folder.KeepToOwnCluster(rpc, server, options.secret);

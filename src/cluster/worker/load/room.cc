@@ -46,6 +46,7 @@ uint64_t RequireRoom(const WorkerContext& worker, uint64_t bytes, uint64_t kept_
 }
 
 Task<std::shared_ptr<void>> LoadRoom::Take(uint64_t bytes) {
+  co_await worker_->coordinators.UntilDiskBytesKeptAreKnown();
   while (true) {
     const uint64_t shown_bytes = ended_bytes_;  // Later ones may be missing from the disk's count.
     uint64_t room = 0;

@@ -65,6 +65,8 @@ class LoadService {
     if (expires != 0 && expires < co_await worker_->server.TimeToJudge(expires)) {
       throw Error(ErrorKind::kDenied, "the list of roots has expired");
     }
+    if (request.keep() == pb::LoadUnit::STORED)
+      co_await worker_->coordinators.UntilDiskBytesKeptAreKnown();
     const OnStored on_stored =
         std::bind_front(&LoadedBytes::NoteRead, &loaded_, caller.claims.load());
     co_await LoadUnit(*worker_, request, *turns_, caller.channel, on_stored);
