@@ -89,9 +89,10 @@ Task<> StandInBlobs::List(const pb::ListBlobs& request, Caller caller) {
   }
 }
 
-Task<pb::StockPage> StandInBlobs::Stock(const pb::TakeStock& /*request*/) {
+Task<pb::StockPage> StandInBlobs::Stock(const pb::TakeStock& request) {
   pb::StockPage page;
   for (const auto& [owner, folder] : folders_) {
+    if (request.only_owner() != 0 && request.only_owner() != owner) continue;
     page.add_owners(owner);
     page.add_name_sums(Settled(owner).name_sum);
   }

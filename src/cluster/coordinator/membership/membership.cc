@@ -26,8 +26,6 @@ constexpr Duration kUsualGapMax = kHeartbeatInterval + kReviewInterval;
 // A notice may arrive after its node has restarted, so one that is not repeated lapses.
 constexpr int64_t kNoticeTicks = kNoticeRepeatedWithin / kReviewInterval;
 
-constexpr size_t kShownMax = 65'536;
-
 // A change to this may change where copies can be, and which count.
 auto StandingOf(const Condition& worker) {
   return std::tuple(worker.live, worker.expected, worker.disk_fails(), worker.duty);
@@ -346,16 +344,6 @@ std::map<std::string, const Member*> Membership::ByName() const {
 
 bool Membership::HasUnheard() const {
   return awaits_registry_ || !std::ranges::all_of(unheard_ | std::views::values, &Member::drains);
-}
-
-Instant Membership::ShownAt(const pb::Blob& document) const {
-  const auto found = shown_at_.find(document.name());
-  return found == shown_at_.end() ? Instant::min() : found->second;
-}
-
-void Membership::NoteShown(const pb::Blob& document, Instant when) {
-  if (shown_at_.size() >= kShownMax) shown_at_.clear();
-  shown_at_[document.name()] = when;
 }
 
 Duration Membership::Silence(WorkerId id) const {

@@ -7,7 +7,6 @@
 #include <optional>
 #include <set>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
 #include "cluster/coordinator/membership/cluster_clock.h"
@@ -16,6 +15,7 @@
 #include "cluster/coordinator/membership/folder_check.h"
 #include "cluster/coordinator/membership/headcount.h"
 #include "cluster/coordinator/membership/member.h"
+#include "cluster/coordinator/membership/showings.h"
 #include "cluster/coordinator/membership/worker_list.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/membership.pb.h"
@@ -77,9 +77,9 @@ class Membership {
   // Ends the doubt, or else has the worker's heartbeats count for nothing until it restarts.
   void NoteReached(WorkerId id, bool reached);
 
-  // When all live holders of a document's blobs last showed them. See RedundancyOf.
-  [[nodiscard]] Instant ShownAt(const pb::Blob& document) const;
-  void NoteShown(const pb::Blob& document, Instant when);
+  // What the live holders of a document's blobs last showed. See RedundancyOf.
+  [[nodiscard]] Showings& showings() { return showings_; }
+  [[nodiscard]] const Showings& showings() const { return showings_; }
 
   // The live workers that take new data, so that neighbours are on different machines.
   [[nodiscard]] std::vector<const Member*> Usable() const;
@@ -201,7 +201,7 @@ class Membership {
   DuplicateWorkers duplicates_;
   Norm norm_;
   Norm norm_for_jobs_;
-  std::unordered_map<std::string, Instant> shown_at_;
+  Showings showings_;
   std::set<WorkerId> draining_;
   std::set<WorkerId> draining_from_before_;  // Already draining when this coordinator started.
   std::set<std::string> draining_names_;

@@ -32,6 +32,10 @@ size_t AskedAtOnce(size_t blobs, size_t workers) {
 // A disk that fails its test may have lost any copy, though no read has met that yet.
 bool IsSound(const Member& member) { return member.live && !member.disk_fails(); }
 
+bool MayBeTrusted(const Member& member) {
+  return IsSound(member) && member.reach == Reach::kAnswers;
+}
+
 // Returns whether all listed holders that answer have their copies.
 Task<bool> Count(Fleet fleet, const Survey& survey, Redundancy& found) {
   const Membership& membership = fleet.membership;
@@ -70,6 +74,37 @@ Task<bool> Count(Fleet fleet, const Survey& survey, Redundancy& found) {
                                         blob.holders_size());
   });
   co_return as_listed;
+}
+
+// Files can be deleted under a running worker, which keeps its state. One that does not answer is
+// judged as by Survey::Recall.
+Task<> CompareNames(Fleet fleet, OwnerId owner, const Member& holder, uint64_t shown_sum,
+                    bool& any_differs) {
+  pb::TakeStock request;
+  request.set_after_owner(owner - 1);
+  request.set_only_owner(owner);
+  auto page = co_await Try(fleet.rpc.Ask<pb::StockPage>(holder.peer(), request,
+                                                        kPingTimeout + fleet.membership.slack()));
+  if (!page.ok()) co_return;
+  const auto& owners = page.value().owners();
+  const auto place = std::ranges::find(owners, owner);
+  any_differs |= place == owners.end() ||
+                 page.value().name_sums(static_cast<int>(place - owners.begin())) != shown_sum;
+}
+
+Task<bool> AnyHasOtherNames(Fleet fleet, OwnerId owner, Showing showing) {
+  constexpr size_t kAskedAtOnce = 64;
+  std::vector<std::pair<const Member*, uint64_t>> trusted;
+  for (const auto& [id, sum] : showing.name_sums) {
+    const Member* const holder = fleet.membership.Find(id);
+    if (holder != nullptr && MayBeTrusted(*holder) && holder->steady_since < showing.when)
+      trusted.emplace_back(holder, sum);
+  }
+  bool any_differs = false;
+  co_await ForEach(fleet.host, trusted.size(), kAskedAtOnce, [&](size_t index) {
+    return CompareNames(fleet, owner, *trusted[index].first, trusted[index].second, any_differs);
+  });
+  co_return any_differs;
 }
 
 }  // namespace
@@ -223,7 +258,7 @@ Task<Survey> Survey::Recall(Fleet fleet, BlobList blobs, WorkerTest has_shown,
   for (const WorkerId id : survey.shown_.listed()) {
     const Member* const member = membership.Find(id);
     if (member == nullptr || member->replaced) continue;
-    if (IsSound(*member) && member->reach == Reach::kAnswers && has_shown && has_shown(*member)) {
+    if (MayBeTrusted(*member) && has_shown && has_shown(*member)) {
       survey.workers_[id] = {.word = Worker::kTrusted, .location = LocationOf(*member)};
     } else {
       in_doubt.insert(id);
@@ -369,7 +404,7 @@ Task<std::vector<uint64_t>> Survey::Note(Host& host, WorkerId worker, pb::HeldBl
 }
 
 WorkerTest HasShown(const Membership& membership, const pb::Blob& document) {
-  return [shown = membership.ShownAt(document)](const Member& one) {
+  return [shown = membership.showings().Of(document).when](const Member& one) {
     return one.steady_since < shown;
   };
 }
@@ -382,10 +417,18 @@ uint64_t Redundancy::BytesMissing(size_t copies) const {
 
 Task<Redundancy> RedundancyOf(Fleet fleet, const pb::Blob& document, BlobList blobs) {
   const Instant began = fleet.host.Now();
+  Showings& showings = fleet.membership.showings();
+  if (co_await AnyHasOtherNames(fleet, OwnerId(document.owner()), showings.Of(document)))
+    showings.Forget(document);
+  Showing showing = showings.Of(document);
   const Survey survey = co_await Survey::Recall(fleet, blobs, HasShown(fleet.membership, document));
   Redundancy fewest;
   const bool as_listed = co_await Count(fleet, survey, fewest);
-  if (as_listed && !survey.asked_in_vain()) fleet.membership.NoteShown(document, began);
+  if (!as_listed || survey.asked_in_vain()) co_return fewest;
+  showing.when = began;
+  for (const WorkerId holder : survey.holders())
+    showing.name_sums[holder] = survey.NameSumOf(holder);
+  showings.Note(document, std::move(showing));
   co_return fewest;
 }
 

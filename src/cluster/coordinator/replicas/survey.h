@@ -181,8 +181,9 @@ struct Redundancy {
   [[nodiscard]] uint64_t BytesMissing(size_t copies) const;
 };
 
-// Of the blobs that a document lists. Each holder is asked once for each of its states, since a
-// list does not say what a worker has come back with.
+// Of the blobs that a document lists. Each holder reads their ends once for each of its states,
+// since a list does not say what a worker has come back with. After that it only adds up their
+// names, which tells whether a file has vanished.
 Task<Redundancy> RedundancyOf(Fleet fleet, const pb::Blob& document, BlobList blobs);
 
 // The same by the lists alone, and so at most.

@@ -1,5 +1,6 @@
 // Tells the healer what this worker holds, and deletes what the healer finds to be surplus.
 #include <string>
+#include <vector>
 
 #include "cluster/protocol/blobs.pb.h"
 #include "cluster/protocol/ids.h"
@@ -18,7 +19,8 @@ class SummaryService {
   Task<pb::StockPage> Take(const pb::TakeStock& request) {
     pb::StockPage page;
     co_await host_->Offload([&] {
-      for (const OwnerId owner : blobs_->Owners()) {
+      const OwnerId only(request.only_owner());
+      for (const OwnerId owner : only != 0 ? std::vector{only} : blobs_->Owners()) {
         if (owner <= request.after_owner()) continue;
         page.set_more(page.owners_size() == kPageOwnersMax);
         if (page.more()) break;
