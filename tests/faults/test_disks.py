@@ -112,6 +112,16 @@ def test_loads_at_once_leave_room_for_a_segment_on_small_disks(cluster, tmp_path
             assert cluster.free_bytes(worker) > 0.9 * max(map(int, sizes)) > (20 << 20) / 20
 
 
+def test_a_load_onto_full_disks_says_what_it_waits_for(cluster, tmp_path):
+    cluster.add_workers(3, megabytes=10)
+    path = write_records(tmp_path / "data.bin", [random.randbytes(12_000_000)])
+    arguments = "dataset", "add", "data", path, "--format=fixed:1000"
+    with cluster.start(*arguments) as add:
+        said = add.stderr.readline()
+        add.kill()
+    assert b"the load needs disk space" in said
+
+
 def test_a_burst_of_jobs_takes_turns_on_disks_that_hold_few_epochs(cluster):
     cluster.add_workers(4, megabytes=10)
     records = cluster.load("data", 3)

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "cluster/protocol/load_proofs.h"
+#include "cluster/protocol/load_refusals.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
 
@@ -43,6 +44,7 @@ void Placer::Offer(const pb::UploadGrant& grant) {
     offered_.push_back(&worker);
     locations.push_back(worker.location);
   }
+  racks_ = CountRacks(locations);
   topology_ = Topology(std::move(locations));
   copies_ = grant.copies();
   for (const pb::Peer& peer : grant.only_readable()) only_readable_[WorkerId(peer.id())] = peer;
@@ -65,16 +67,19 @@ Placer::Worker* Placer::Place(std::span<const Location> holders, size_t hop,
   };
   const std::optional<size_t> chosen = PlaceCopy(
       topology_, {.holders = holders, .set_size = copies_, .chance = host_->Random()}, bid);
-  return chosen ? offered_[*chosen] : nullptr;
+  if (!chosen) return nullptr;
+  const auto has_copy = [&](const Worker* one) {
+    return CountInRack(holders, one->location.rack) > 0;
+  };
+  const auto is_owed_one = [&](const Worker* one) { return !one->is_excused && !has_copy(one); };
+  Worker* const worker = offered_[*chosen];
+  return has_copy(worker) && std::ranges::any_of(offered_, is_owed_one) ? nullptr : worker;
 }
 
 std::optional<Placer::Choice> Placer::Choose(const pb::Blob& blob,
                                              std::span<const WorkerId> failed) {
   const size_t hop = std::min<size_t>(blob.holders().size(), kHops - 1);
-  std::vector<Location> holders;
-  for (const WorkerId holder : HoldersOf(blob)) {
-    if (IsOffered(holder)) holders.push_back(workers_.at(holder).location);
-  }
+  const std::vector<Location> holders = LocationsOf(blob);
   Worker* chosen = nullptr;
   if (hop == 0 && own_machine_ && may_keep_first_ && failed.empty()) {
     chosen = Place(holders, hop,
@@ -114,6 +119,7 @@ void Placer::Settle(const Choice& choice, const Result<>& outcome) {
   --worker.calls;
   --calls_;
   worker.silent = outcome.Is(ErrorKind::kUnavailable);
+  worker.is_excused = !outcome.ok() && !IsRoomKept(outcome.error());
   if (outcome.ok()) {
     worker.failures = 0;
     return;
@@ -135,11 +141,21 @@ void Placer::ForgetSilences() {
 
 bool Placer::IsNeeded(WorkerId worker, uint32_t copies) const {
   std::set<std::string_view> machines;
+  std::set<uint64_t> racks;
   for (const auto& [id, other] : workers_) {
-    if (other.offered && id != worker) machines.insert(other.listed.machine());
-    if (machines.size() >= copies) return false;
+    if (!other.offered || id == worker) continue;
+    machines.insert(other.listed.machine());
+    racks.insert(other.location.rack);
+    if (machines.size() >= copies && racks.size() >= std::min<size_t>(copies, racks_)) return false;
   }
   return true;
+}
+
+bool Placer::Spreads(WorkerId worker, const pb::Blob& blob) const {
+  const std::vector<Location> holders = LocationsOf(blob);
+  const Location location = workers_.at(worker).location;
+  return !HasMachine(holders, location) &&
+         (CountInRack(holders, location.rack) == 0 || CountRacks(holders) == racks_);
 }
 
 std::vector<pb::Peer> Placer::Holders(const pb::Blob& blob) const {
@@ -164,13 +180,16 @@ std::set<std::string_view> Placer::MachinesOf(const pb::Blob& blob) const {
   return machines;
 }
 
-size_t Placer::RacksOf(const pb::Blob& blob) const {
-  std::set<uint64_t> racks;
+// Of the holders that are offered now.
+std::vector<Location> Placer::LocationsOf(const pb::Blob& blob) const {
+  std::vector<Location> locations;
   for (const WorkerId holder : HoldersOf(blob)) {
-    if (IsOffered(holder)) racks.insert(workers_.at(holder).location.rack);
+    if (IsOffered(holder)) locations.push_back(workers_.at(holder).location);
   }
-  return racks.size();
+  return locations;
 }
+
+size_t Placer::RacksOf(const pb::Blob& blob) const { return CountRacks(LocationsOf(blob)); }
 
 std::optional<int> Placer::SurplusHolder(const pb::Blob& blob) const {
   if (std::cmp_less_equal(blob.holders_size(), copies_)) return std::nullopt;

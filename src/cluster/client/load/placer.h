@@ -48,7 +48,8 @@ class Placer {
 
   // A worker on a machine that holds no copy of the blob yet, if one is not failing just now.
   // Report each choice's outcome to Settle. The machines of the workers that have `failed` with
-  // this blob come last, since one that is stuck has several workers with the fewest bytes.
+  // this blob come last, since one that is stuck has several workers with the fewest bytes. A rack
+  // gets a second copy only if those without any are silent or full.
   std::optional<Choice> Choose(const pb::Blob& blob, std::span<const WorkerId> failed = {});
   // For a first copy whose place the caller has decided. No value unless that worker Takes it.
   std::optional<Choice> ChooseThis(WorkerId worker, const pb::Blob& blob);
@@ -77,8 +78,12 @@ class Placer {
 
   void ForgetSilences();
 
-  // Whether the other workers that are offered are on too few machines for so many copies.
+  // Whether so many copies would be on fewer machines, or in fewer racks, without that worker.
   [[nodiscard]] bool IsNeeded(WorkerId worker, uint32_t copies) const;
+
+  // Whether a copy on that offered worker is on a further machine, and in a further rack while any
+  // has none.
+  [[nodiscard]] bool Spreads(WorkerId worker, const pb::Blob& blob) const;
 
   // The machines of those holders that are offered now.
   [[nodiscard]] std::set<std::string_view> MachinesOf(const pb::Blob& blob) const;
@@ -99,6 +104,7 @@ class Placer {
     uint64_t turn = 0;                   // For a first copy.
     bool offered = false;
     bool silent = false;
+    bool is_excused = false;  // Its last call failed, and not for room that is kept.
     size_t calls = 0;
     int failures = 0;  // In a row.
     Instant shunned_until;
@@ -107,6 +113,7 @@ class Placer {
   Worker* Place(std::span<const Location> holders, size_t hop,
                 const std::function<bool(const Worker&)>& fits);
   Choice Begin(Worker& worker, const pb::Blob& blob);
+  [[nodiscard]] std::vector<Location> LocationsOf(const pb::Blob& blob) const;
   [[nodiscard]] size_t RacksOf(const pb::Blob& blob) const;
   [[nodiscard]] bool IsShunned(const Worker& worker) const;
   static void Give(Worker& worker, size_t hop, int64_t bytes);
@@ -122,6 +129,7 @@ class Placer {
   Topology topology_;
   uint32_t copies_ = 0;
   size_t calls_ = 0;
+  size_t racks_ = 0;  // Of the offered workers.
 };
 
 }  // namespace eshuf

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "cluster/protocol/ids.h"
+#include "cluster/protocol/load_refusals.h"
 #include "runtime/io/real_host.h"
 
 namespace eshuf {
@@ -70,6 +71,51 @@ TEST_F(PlacerTest, FirstCopiesStayOnTheClientsMachineOnlyIfOthersEvenThatOut) {
     EXPECT_EQ(firsts.size(), 4 * machines);
     EXPECT_TRUE(firsts.contains(2));
   }
+}
+
+// Worker 4 is alone in its rack.
+pb::UploadGrant GrantOfThreeRacks() {
+  pb::UploadGrant grant = GrantOf(5, 5);
+  for (int id = 0; id < 5; ++id) grant.mutable_workers(id)->set_rack(fmt::format("r{}", id / 2));
+  return grant;
+}
+
+pb::Blob BlobOn(std::initializer_list<uint64_t> holders) {
+  pb::Blob blob;
+  blob.mutable_holders()->Assign(holders.begin(), holders.end());
+  return blob;
+}
+
+TEST_F(PlacerTest, CopiesShareARackOnlyWhileAnotherIsSilentOrFull) {
+  const pb::Blob blob = BlobOn({0, 2});
+  const std::vector failed{WorkerId(4)};
+  for (const auto& [error, may_share] :
+       {std::pair(Error(ErrorKind::kUnavailable, "no answer"), true),
+        std::pair(Error(ErrorKind::kExhausted, "No space left"), true),
+        std::pair(Error(ErrorKind::kExhausted, "No space left. {}", kRoomIsKept), false)}) {
+    Placer placer = MakePlacer(GrantOfThreeRacks());
+    const Placer::Choice refused = placer.Choose(blob).value();
+    const Placer::Choice taken = placer.Choose(blob).value();
+    placer.Settle(refused, Result<>(error));
+    EXPECT_EQ(placer.Choose(blob, failed).has_value(), may_share) << error.what();
+    placer.Settle(taken, Result<>(std::monostate()));
+    EXPECT_EQ(placer.Choose(blob, failed).value().worker, WorkerId(4));
+  }
+}
+
+TEST_F(PlacerTest, ARacksOnlyWorkerIsNeeded) {
+  const Placer placer = MakePlacer(GrantOfThreeRacks());
+  EXPECT_TRUE(placer.IsNeeded(WorkerId(4), 3));
+  EXPECT_FALSE(placer.IsNeeded(WorkerId(4), 2));
+  EXPECT_FALSE(placer.IsNeeded(WorkerId(0), 3));
+}
+
+TEST_F(PlacerTest, ACopyInTheSameRackSpreadsOnlyOnceEveryRackHasOne) {
+  const Placer placer = MakePlacer(GrantOfThreeRacks());
+  EXPECT_FALSE(placer.Spreads(WorkerId(1), BlobOn({0, 2})));
+  EXPECT_TRUE(placer.Spreads(WorkerId(4), BlobOn({0, 2})));
+  EXPECT_TRUE(placer.Spreads(WorkerId(1), BlobOn({0, 2, 4})));
+  EXPECT_FALSE(placer.Spreads(WorkerId(0), BlobOn({0, 2, 4})));
 }
 
 TEST_F(PlacerTest, ABlockTriesEveryOtherMachineBeforeOneThatHasFailedIt) {

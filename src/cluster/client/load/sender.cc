@@ -85,14 +85,14 @@ void Setbacks::GiveUpIfLate(Duration grace) {
   if (!since_) since_ = now;
   const Error& cause = session_->last_failure();
   const std::string& wait = session_->grant().waits_for();
-  if (!wait.empty() && now - *since_ > kDelayWorthTelling) session_->TellOfWait();
+  const bool is_full = cause.kind() == ErrorKind::kExhausted;
+  if ((!wait.empty() || is_full) && now - *since_ > kDelayWorthTelling) session_->TellOfWait();
   if (now - *since_ < OutageTolerated() + grace) return;
   if (!wait.empty()) {
     throw Error(ErrorKind::kUnavailable, "the load has waited {:.0f} s for {}. Then run it again",
                 Seconds(OutageTolerated()), wait);
   }
   session_->ThrowIfLapsed(ErrorKind::kUnavailable);
-  const bool is_full = cause.kind() == ErrorKind::kExhausted;
   throw Error(is_full ? cause.kind() : ErrorKind::kUnavailable,
               "could not store {} copies on different machines in {:.0f} s: {}",
               session_->grant().copies(), Seconds(OutageTolerated()), cause.what());
@@ -111,10 +111,7 @@ Task<> BlockSender::AdoptLeftovers(pb::LoadedBlock& loaded) {
   const Placer& placer = session_->placer();
   pb::Blob& blob = *loaded.mutable_block()->mutable_blob();
   for (const WorkerId worker : leftovers_->Holders(blob.name())) {
-    if (!LacksCopies(blob) || !placer.IsPresent(worker)) continue;
-    pb::Blob with_it = blob;
-    with_it.add_holders(worker);
-    if (placer.MachinesOf(with_it).size() == placer.MachinesOf(blob).size()) continue;
+    if (!LacksCopies(blob) || !placer.IsPresent(worker) || !placer.Spreads(worker, blob)) continue;
     pb::Receipt receipt;
     if (!(co_await Try(Call(worker, loaded.block(), {}, kCallTimeout, receipt))).ok()) continue;
     blob.add_holders(worker);

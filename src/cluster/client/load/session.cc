@@ -121,7 +121,10 @@ void UploadSession::Complain(const Error& failure) {
 }
 
 void UploadSession::TellOfWait() {
-  if (std::exchange(wait_told_, grant_.waits_for()) == grant_.waits_for()) return;
+  const std::string wait = grant_.waits_for().empty()
+                               ? "disk space. Remove epochs or datasets, or add workers"
+                               : grant_.waits_for();
+  if (std::exchange(wait_told_, wait) == wait) return;
   api_->TellOfDelay("the load needs " + wait_told_);
 }
 

@@ -39,7 +39,8 @@ class UploadSession {
   void Complain(const Error& failure);
   [[nodiscard]] const Error& last_failure() const { return last_failure_; }
 
-  // Tells the user what the grant waits for, unless that has been told.
+  // Tells the user what the grant waits for, or else that disks are full, unless that has been
+  // told.
   void TellOfWait();
 
   // A block that is sent or read again counts once.

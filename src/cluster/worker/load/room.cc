@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/protocol/load_refusals.h"
 #include "cluster/store/segment.h"
 
 namespace eshuf {
@@ -33,16 +34,21 @@ uint64_t RequireRoomToLoad(const WorkerContext& worker, uint64_t bytes) {
 
 uint64_t RequireRoom(const WorkerContext& worker, uint64_t bytes, uint64_t kept_bytes) {
   const DiskSpace space = worker.disk.Space();
-  uint64_t reserve = kept_bytes + worker.memory.DiskReserveBytes(space.total_bytes);
+  const uint64_t own_reserve = worker.memory.DiskReserveBytes(space.total_bytes);
+  uint64_t reserve = kept_bytes + own_reserve;
   // A segment can be half as large as the memory, which the reserve of a small disk is not.
   const uint64_t segment_max = worker.memory.total_bytes / 2;
   if (reserve < segment_max && space.free_bytes < bytes + segment_max) {
     reserve = std::max(reserve, LargestSegmentBytes(worker.blobs));
   }
   if (space.free_bytes >= bytes + reserve) return space.free_bytes - reserve;
-  throw Error(ErrorKind::kExhausted,
-              "No space left on a worker's disk: {} is free, and {} is kept for jobs and rebuilds",
-              FormatSize(space.free_bytes), FormatSize(reserve));
+  // Each worker keeps a share of what it has free, so a full one still keeps a little.
+  const bool is_kept = kept_bytes > own_reserve;
+  throw Error(
+      ErrorKind::kExhausted,
+      "No space left on a worker's disk: {} is free, and {} is kept for jobs and rebuilds{}",
+      FormatSize(space.free_bytes), FormatSize(reserve),
+      is_kept ? fmt::format(". {}", kRoomIsKept) : "");
 }
 
 Task<std::shared_ptr<void>> LoadRoom::Take(uint64_t bytes) {

@@ -1,10 +1,9 @@
-"""A load passes over a rack whose free space is kept for rebuilds."""
+"""A load does not pass over a rack whose free space is kept for rebuilds."""
 
 import random
 
 import pytest
 from networks import needs_root, run_isolated
-from open_bugs import open_bug, the_bug
 
 # Node 1 has the metadata. Epochs are made until one waits for room.
 LOAD_BESIDE_EPOCHS = """
@@ -29,10 +28,8 @@ LOAD_BESIDE_EPOCHS = """
 
 @pytest.mark.large
 @needs_root
-@open_bug("a rack whose room is kept counts as full, so two copies share another", strict=False)
 def test_a_confirmed_load_has_a_copy_in_the_smallest_rack(tmp_path):
     for number in range(4):
         (tmp_path / f"{number}.bin").write_bytes(random.randbytes(20_000_000))
     lacking = run_isolated(tmp_path, "", LOAD_BESIDE_EPOCHS)
-    with the_bug():
-        assert lacking.split() == []
+    assert lacking.split() == []
