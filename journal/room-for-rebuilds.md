@@ -43,6 +43,19 @@ I had expected all to hold less. Equal machines hold a little more, since the ol
 - I first kept the reserves and a quarter of all lost bytes as a margin. Simulated clusters then refused epochs that fitted. The margin is now half of the reserves, or a quarter of
   the largest epoch. After lost racks it is still the larger one, or datasets do not get their copies back.
 
+## Where the time of rebuilding many epochs goes
+
+`test_the_last_of_three_full_racks_has_room_to_rebuild_every_epoch` gives 18 epochs of 30 MB 30 s, and passed that limit under extreme overload. These are single runs on a busy machine, from the coordinator's log:
+
+| the cluster's cores | a rebuild | between two | all 18 |
+|---|---|---|---|
+| 32, at a load of 100 | 0.2 s | 0.04 s | 5 s |
+| 2, beside 16 spinners | 0.6 s | 0.4 s | 20 s |
+| 2, beside 36 spinners | 1.8 s | 1.1 s | 10 were done after 30 s |
+
+I had expected a pause after a failed rebuild, or a wait for room. There was neither: no rebuild failed, and each followed the last at a steady pace. Both parts grow with the overload, as a chain of calls does
+that each wait for a core. Epochs take turns because room is kept for the runs of only one. The 15 s of grace for the lost workers pass before the test's clock starts.
+
 ## What remains
 
 - A job still reserves runs that waves never write, and a running job counts in full beside what it has written. Both only make jobs wait.

@@ -1,6 +1,5 @@
 // Clusters are filled until a job waits. Each promised loss must then leave room for every epoch.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -90,7 +89,7 @@ Task<> NameRacks(Cluster& cluster, std::string racks) {
 // again.
 int64_t LeftAfter(Cluster& cluster, const Machines& lost) {
   uint64_t left = 0;
-  for (size_t machine = 0; machine < cluster.plan.machines; ++machine) {
+  for (size_t machine = 0; machine < cluster.plan.disk_bytes.size(); ++machine) {
     if (lost.contains(machine)) continue;
     left += cluster.plan.disk_bytes[machine] - WorkerOn(cluster, machine).disk.UsedBytes();
   }
@@ -104,7 +103,7 @@ int64_t LeftAfter(Cluster& cluster, const Machines& lost) {
 // The two racks whose loss leaves the least. A machine without a rack is one of its own.
 std::pair<Machines, Machines> WorstTwo(Cluster& cluster) {
   std::map<std::string, Machines> racks;
-  for (size_t machine = 0; machine < cluster.plan.machines; ++machine) {
+  for (size_t machine = 0; machine < cluster.plan.disk_bytes.size(); ++machine) {
     const std::string& rack = cluster.machines[machine].rack;
     racks[rack.empty() ? std::to_string(machine) : rack].insert(machine);
   }
@@ -255,22 +254,74 @@ TEST(RebuildRoom, IsNotAskedOfADeadMachine) {
   EXPECT_EQ(Play(1, plan, LoseAFullMachine).violation, "");
 }
 
+// Such a disk reports no free space.
+Task<> SubmitBesideHangingDisks(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", kDataBytes, 40);
+  ++WorkerOn(cluster, 0).disk.hangs;
+  co_await cluster.client.Sleep(2min);
+  EXPECT_TRUE(co_await Commits(api, co_await Submit(api, "data", 1, true)));
+  ++WorkerOn(cluster, 1).disk.hangs;
+  co_await cluster.client.Sleep(2min);
+  const std::string job = co_await Submit(api, "data", 2, true);
+  co_await cluster.client.Sleep(5s);
+  EXPECT_THAT((co_await api.Get("/v1/jobs/" + job)).at("waiting_for"), HasSubstr("workers: "));
+}
+
+TEST(RebuildRoom, IsNotAskedOfADiskThatHangs) {
+  EXPECT_EQ(Play(1, EqualDisks(2), SubmitBesideHangingDisks).violation, "");
+}
+
+// Once it has had room for all epochs, that room is kept.
 Task<> AddARackOfOne(Cluster& cluster, ApiClient& api) {
   co_await NameRacks(cluster, "aabb");
   co_await AddDataset(api, "data", kDataBytes, 40);
+  std::vector<std::string> epochs;
   for (uint64_t seed = 0; seed < 20; ++seed)
-    EXPECT_TRUE(co_await Commits(api, co_await Submit(api, "data", seed, true)));
+    EXPECT_TRUE(
+        co_await Commits(api, epochs.emplace_back(co_await Submit(api, "data", seed, true))));
   cluster.machines.back().rack = "c";
   cluster.machines.back().workers.front().Resume(false);
   co_await cluster.client.Sleep(20s);
-  const bool commits = co_await Commits(api, co_await Submit(api, "data", 100, true));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(commits), "commits");
+  EXPECT_TRUE(co_await Commits(api, co_await Submit(api, "data", 100, true)));
+  RestartCoordinators(cluster);
+  co_await cluster.client.Sleep(30s);
+  EXPECT_TRUE(co_await Commits(api, co_await Submit(api, "data", 101, true)));
+  EXPECT_THAT(co_await Problems(cluster), HasSubstr(kLack));
+
+  for (const std::string& epoch : epochs) co_await Remove(api, epoch);
+  co_await cluster.client.Sleep(30s);
+  co_await Fill(cluster, api, "data", 0);
+  RestartCoordinators(cluster);
+  co_await cluster.client.Sleep(30s);
+  EXPECT_FALSE(co_await Commits(api, co_await Submit(api, "data", 102, false)));
+  EXPECT_EQ(co_await Problems(cluster), "[]");
+  WorstTwo(cluster);  // It expects room after that loss.
 }
 
-TEST(OpenBug, AnEmptyMachineInANewRackStopsNoJob) {
+TEST(RebuildRoom, AnEmptyMachineInANewRackStopsNoJob) {
   ClusterPlan plan = EqualDisks(4);
   plan.disk_bytes.push_back(kDiskBytes);
   EXPECT_EQ(Play(1, plan, AddARackOfOne).violation, "");
+}
+
+// The second try finds the copies that the first has left in the larger racks.
+Task<> LoadBesideARackWhoseRoomIsKept(Cluster& cluster, ApiClient& api) {
+  co_await NameRacks(cluster, "aabbc");
+  co_await AddDataset(api, "data", kDataBytes, 40);
+  const std::vector<std::string> epochs = co_await Fill(cluster, api, "data", 0);
+  const Result<> refused = co_await Try(AddDataset(api, "more", 3 * kDataBytes, 100));
+  EXPECT_THAT(refused.ok() ? "" : refused.error().what(), HasSubstr("Remove epochs"));
+  for (const std::string& epoch : epochs | std::views::take(5)) co_await Remove(api, epoch);
+  co_await AddDataset(api, "more", 3 * kDataBytes, 100);
+  const json listing = co_await api.Get("/v1/datasets");
+  EXPECT_EQ(listing.at("datasets").size(), 2);
+  for (const auto& [block, holders] : PlacesOf(cluster, kBlocks)) {
+    if (holders.size() >= 3) EXPECT_TRUE(holders.contains(4)) << block;
+  }
+}
+
+TEST(RebuildRoom, ALoadDoesNotPassOverARackThatKeepsIt) {
+  PlaySeeds(EqualDisks(5), LoadBesideARackWhoseRoomIsKept);
 }
 
 Task<> FreeRoomForOneOfMany(Cluster& cluster, ApiClient& api) {

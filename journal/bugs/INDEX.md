@@ -77,7 +77,7 @@
 | [With several workers on a machine, last copies crawled beside large jobs](healing/last-copies-crawl-beside-sibling-workers.md) | loss | 0.6.0 |
 | [A last copy beside workers in maintenance got no second one](healing/last-copy-beside-maintenance.md) | loss | 0.5.0 |
 | [The last copy of a segment that nothing could rebuild counted as a spare](healing/last-segment-counts-as-a-spare.md) | loss | 0.6.0 |
-| [A load is confirmed with no copy in a rack whose room is kept](healing/load-skips-the-smallest-rack.md) | loss | open |
+| [A load was confirmed with no copy in a rack whose room was kept](healing/load-skips-the-smallest-rack.md) | loss | 0.6.0 |
 | [Losses in a row took blocks that the links could have saved](healing/losses-in-a-row-take-blocks.md) | loss | 0.6.0 |
 | [A machine that got a silent one's address still made the cluster forget that one](healing/moved-address-forgets-machine.md) | loss | 0.3.0 |
 | [A host with a node for each disk held several copies of a block](healing/node-for-each-disk.md) | loss | 0.4.0 |
@@ -111,6 +111,7 @@
 | [Lost racks left no room to rebuild epochs without spares](healing/lost-racks-leave-no-room-to-rebuild.md) | failure | 0.5.0 |
 | [A lost segment fitted on no disk, though together they had room](healing/lost-segment-fits-nowhere.md) | failure | 0.4.0 |
 | [A missing source file held up a job long after it was back](healing/missing-file-waits-for-memory.md) | failure | 0.6.0 |
+| [An empty machine in a new rack stopped all jobs](healing/new-rack-stops-all-jobs.md) | failure | 0.6.0 |
 | [No room was kept to read a cache again](healing/no-room-to-read-a-cache-again.md) | failure | 0.6.0 |
 | [Full disks left epochs without spares unreadable](healing/no-room-to-rebuild.md) | failure | 0.3.0 |
 | [A rack that was full for a moment never got its copies](healing/rack-that-was-briefly-full.md) | failure | 0.4.0 |
@@ -253,7 +254,7 @@
 | [An epoch committed with two copies when the third fitted nowhere](jobs/commit-with-two-copies-when-full.md) | loss | 0.3.0 |
 | [One lost disk destroyed an epoch of files in place](jobs/in-place-without-spares.md) | loss | 0.5.0 |
 | [A read-only request for spares got a job without them](jobs/read-only-request-lacks-spares.md) | wrong answer | 0.3.0 |
-| [A commit and `wait --all-copies` count files that have vanished](jobs/vanished-files-count-as-copies.md) | wrong answer | open |
+| [A commit and `wait --all-copies` counted files that had vanished](jobs/vanished-files-count-as-copies.md) | wrong answer | 0.6.0 |
 | [One bad disk failed or stopped jobs on several WebDataset datasets](jobs/bad-disk-stops-key-check.md) | failure | 0.3.0 |
 | [A job on a cache failed while the only machines with its mount rebooted](jobs/cache-job-fails-while-its-mounts-reboot.md) | failure | 0.5.0 |
 | [One hung disk stopped every job on a cache](jobs/cache-waits-for-a-hung-disk.md) | failure | 0.5.0 |
@@ -262,6 +263,7 @@
 | [A disk that drops writes fails jobs](jobs/disk-drops-writes.md) | failure | open |
 | [A job was refused for disks that had not been heard of](jobs/false-can-never-fit.md) | failure | 0.3.0 |
 | [Full workers kept their seats](jobs/full-workers-keep-their-seats.md) | failure | 0.3.0 |
+| [A job beside a hanging disk waited for disk space](jobs/hanging-disk-is-called-full.md) | failure | 0.6.0 |
 | [One hanging disk among three machines stopped every job](jobs/hung-disk-of-three-stops-jobs.md) | failure | 0.3.0 |
 | [One folder that hung stopped the work in its neighbours](jobs/hung-folder-stops-neighbours.md) | failure | 0.3.0 |
 | [A hung mount held up other jobs and all rebuilds](jobs/hung-mount-holds-up-others.md) | failure | 0.3.0 |
@@ -373,6 +375,7 @@
 | [Saving a document waited 40 s for a worker that was long back](loads/document-waits-for-a-rebooted-worker.md) | minor | 0.4.0 |
 | [A piped load kept the copies that its failed calls had left](loads/failed-call-leaves-a-copy.md) | minor | 0.6.0 |
 | [A load that ends in its last step keeps its name](loads/load-keeps-its-name.md) | minor | open |
+| [A load onto full disks waited without a word](loads/load-onto-full-disks-says-nothing.md) | minor | 0.6.0 |
 | [A load lost a second for block after block](loads/load-slow-beside-a-feud.md) | minor | 0.4.0 |
 | [Parts that load at once give up sound copies](loads/parts-give-up-sound-copies.md) | minor | 0.4.0 |
 | [A load that was paused for minutes blamed a disk that had long recovered](loads/paused-load-blames-a-disk.md) | minor | 0.3.0 |

@@ -32,7 +32,8 @@ Task<> RoomLedger::Run() {
 }
 
 uint64_t RoomLedger::HashOfFindings() const {
-  size_t hash = 0;
+  const auto [machines, racks] = coordinator_->room.counted();
+  size_t hash = boost::hash_value(std::pair(machines, racks));
   for (const auto& [holding, finding] : agenda_->all()) {
     if (holding.kind == Holding::kUpload) continue;
     boost::hash_combine(hash, finding.seen_from.time_since_epoch().count());
@@ -142,6 +143,8 @@ Task<> RoomLedger::Update() {
   }
   account.set_owed_first_bytes(owed.first_bytes);
   account.set_owed_spare_bytes(owed.spare_bytes);
+  account.set_machines_counted(coordinator_->room.counted().machines);
+  account.set_racks_counted(coordinator_->room.counted().racks);
   Replace(std::move(entries));
   StoreIn(account, sums_);
   is_complete_ = is_complete;

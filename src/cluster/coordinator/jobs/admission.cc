@@ -202,6 +202,7 @@ Capacity MeasureCapacity(const Membership& membership, uint32_t document_copies)
     return disk->free_bytes - std::min(disk->free_bytes, disk->reserve_bytes);
   };
   for (const Member* member : membership.Usable()) {
+    if (member->heartbeat.disk_unwritable()) continue;  // It reports no room, but is not full.
     ++capacity.workers;
     capacity.work_bytes += WorkerMemory{member->heartbeat.memory_bytes()}.WorkBytes();
     const Disks::Disk* const disk = &membership.disks().Of(member->id());

@@ -69,6 +69,8 @@ Task<bool> RoomKeeper::ReadAccount() {
   if (std::exchange(stored_revision_, revision) == revision) co_return false;
   stored_ = stored ? stored->record : pb::RoomAccount();
   data_ = ExposedDataOf(stored_);
+  counted_ = {.machines = std::max(counted_.machines, stored_.machines_counted()),
+              .racks = std::max(counted_.racks, stored_.racks_counted())};
   co_return true;
 }
 
@@ -137,9 +139,12 @@ void RoomKeeper::Review() {
 
   std::vector<Loss> losses = for_new_data_.losses;
   losses.insert(losses.end(), answering.losses.begin(), answering.losses.end());
-  headroom_ = Headroom(losses, unplaced_cache_bytes_);
   const uint64_t lacking_bytes = BytesLacking(losses);
   lacking_bytes_ = lacking_bytes - std::min(lacking_bytes, passing_bytes);
+  if (is_known_ && is_settled_)
+    counted_ = counted_.Revised(DomainsPresent(*membership_), for_new_data_.losses);
+  std::erase_if(losses, [this](const Loss& loss) { return !counted_.Promises(loss); });
+  headroom_ = Headroom(losses, unplaced_cache_bytes_);
   copy_limits_ = CopyLimits(std::move(answering.losses), stalled_bytes_);
 
   Disks& disks = membership_->disks();

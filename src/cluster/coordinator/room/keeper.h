@@ -65,6 +65,8 @@ class RoomKeeper {
   [[nodiscard]] const RoomClaim& owed() const { return owed_; }  // By the healer's account.
   [[nodiscard]] RoomClaim Passing() const;  // Of the jobs that it does not cover.
 
+  [[nodiscard]] CountedDomains counted() const { return counted_; }
+
   // On the workers that answer, with their reserves.
   [[nodiscard]] uint64_t free_bytes() const { return free_bytes_; }
 
@@ -95,6 +97,7 @@ class RoomKeeper {
   uint64_t unplaced_cache_bytes_ = 0;
   uint64_t stalled_bytes_ = 0;
   RoomClaim owed_;
+  CountedDomains counted_;
   std::map<uint64_t, Uncovered> uncovered_;   // By job. So is the next.
   std::map<uint64_t, uint64_t> cache_bytes_;  // Of the active jobs at the last reading.
   size_t jobs_read_ = 0;

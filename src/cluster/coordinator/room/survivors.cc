@@ -87,6 +87,13 @@ Survivors SurvivorsForNewData(const Membership& membership, const pb::RoomAccoun
   return survivors;
 }
 
+CountedDomains DomainsPresent(const Membership& membership) {
+  Workers workers = membership.Counted();
+  std::erase_if(workers, [](const Member* worker) { return worker->drains(); });
+  return {.machines = static_cast<uint32_t>(CountDomains(workers, Domain::kMachine)),
+          .racks = static_cast<uint32_t>(CountDomains(workers, Domain::kRack))};
+}
+
 bool Answers(const Membership& membership, const Member& worker) {
   return worker.live && !worker.FailedItsTest() && membership.Silence(worker.id()) == 0s &&
          !IsProbablyGone(membership, worker);

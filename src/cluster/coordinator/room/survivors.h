@@ -7,6 +7,7 @@
 #include "cluster/coordinator/membership/membership.h"
 #include "cluster/coordinator/room/account.pb.h"
 #include "cluster/coordinator/room/losses.h"
+#include "cluster/coordinator/room/promise.h"
 #include "cluster/protocol/ids.h"
 
 namespace eshuf {
@@ -23,6 +24,9 @@ struct Survivors {
 // silent one that could be the only survivor. `account` has the room of those never heard.
 Survivors SurvivorsForNewData(const Membership& membership, const pb::RoomAccount& account,
                               const ExposedData& data, uint32_t count);
+
+// Of all workers that are not drained, however long they have been silent.
+CountedDomains DomainsPresent(const Membership& membership);
 
 // Whether the healer counts on the worker's copies just now.
 bool Answers(const Membership& membership, const Member& worker);
