@@ -67,10 +67,12 @@ Task<pb::Blob> SaveChanged(CoordinatorContext& coordinator, const pb::Blob& blob
   co_return saved;
 }
 
-// Readers wait for a document that lists what was rebuilt or found, so a full disk goes without it.
-uint32_t CopiesForReaders(const Membership& membership, Holding holding, const pb::Blob& document,
-                          uint32_t copies) {
-  if (holding.kind != Holding::kEpoch) return copies;
+// Readers wait for a document that lists what was rebuilt or found, so a full disk or a silent
+// machine goes without it. An epoch can be made again, and the mirrors keep a cache's document.
+uint32_t CopiesForReaders(const Membership& membership, Holding holding, const Inventory& records,
+                          const pb::Blob& document) {
+  const uint32_t copies = records.document_copies;
+  if (holding.kind != Holding::kEpoch && !records.cached) return copies;
   return std::clamp(MachinesWithRoom(membership, 2 * document.size(), DiskUse::kWork), 1U, copies);
 }
 
@@ -102,8 +104,10 @@ Task<bool> Publish(CoordinatorContext& coordinator, Holding holding, const Inven
   }
   if (saved.SerializeAsString() == pointer.document.SerializeAsString()) co_return true;
   // A mirror keeps the earlier document until it has this one, and a search can go on from either.
+  const bool is_vital = holding.kind != Holding::kEpoch &&
+                        copies < coordinator.fleet.CopiesWritable(records.document_copies);
   co_return co_await MirrorAndSwap(coordinator, holding, records, pointer, std::move(saved),
-                                   /*vital=*/false);
+                                   is_vital);
 }
 
 // Publishes the changes to one of the records' own documents.
@@ -112,7 +116,7 @@ Task<> PublishOne(CoordinatorContext& coordinator, Holding holding, const Invent
                   bool& all_swapped) {
   uint32_t copies = records.document_copies;
   if (readers_wait) {
-    copies = CopiesForReaders(coordinator.fleet.membership, holding, pointer.document, copies);
+    copies = CopiesForReaders(coordinator.fleet.membership, holding, records, pointer.document);
   }
   const bool swapped =
       co_await Publish(coordinator, holding, records, pointer, pointer.document, changes, copies);
@@ -230,8 +234,7 @@ Task<> ReplaceDocument(CoordinatorContext& coordinator, Holding holding, pb::Blo
   const Inventory records = co_await ReadRecords(coordinator, holding);
   for (const Pointer& pointer : records.pointers) {
     if (pointer.document.SerializeAsString() != lost.SerializeAsString()) continue;
-    const uint32_t copies =
-        CopiesForReaders(coordinator.fleet.membership, holding, found, records.document_copies);
+    const uint32_t copies = CopiesForReaders(coordinator.fleet.membership, holding, records, found);
     co_await Publish(coordinator, holding, records, pointer, found, changes, copies);
   }
 }
