@@ -360,6 +360,49 @@ TEST(RebuildRoom, IsKeptForTheBlocksOfACacheWhichMayUseIt) {
   PlaySeeds(EqualDisks(4), FillBesideACache);
 }
 
+Task<> ReadWhole(ApiClient& api, std::string job) {
+  const auto reader = co_await JobReader::Open(api, job, {});
+  const auto discard = [](std::string_view) -> Task<> { co_return; };
+  co_await reader->ReadShards(0, reader->layout().shards(), discard);
+}
+
+// Too few machines are left for all copies of the cache's new document.
+Task<> LoseMostBesideACache(Cluster& cluster, ApiClient& api) {
+  const Records records = IncompressibleRecords(600'000);
+  const SourceFiles source(records, 1, 24);
+  co_await AddCache(api, "data", source);
+  const std::string job = co_await Submit(api, "data", 1, false);
+  EXPECT_TRUE(co_await Commits(api, job));
+  co_await cluster.client.Sleep(10s);
+  const size_t holder = *PlacesOf(cluster, "/s-").begin()->second.begin();
+  for (const size_t machine : {holder, (holder + 1) % 3}) Destroy(cluster, machine);
+  co_await Within(cluster.client, 1min, "the read", ReadWhole(api, job));
+}
+
+TEST(RebuildRoom, OneMachineOfThreeRebuildsAnEpochOfACache) {
+  PlaySeeds(EqualDisks(3), LoseMostBesideACache);
+}
+
+// The first loss leaves last copies of the epochs in place, and those get their second at once.
+Task<> FillBesideEpochsInPlace(Cluster& cluster, ApiClient& api) {
+  const Records records = IncompressibleRecords(kDataBytes);
+  const SourceFiles source(records, 1, 24);
+  const Inputs inputs = ListInputs(source.parts().front(), "lines");
+  AddOptions options{.dataset = "in-place"};
+  co_await AddFiles(api, std::move(options), inputs, /*in_place=*/true);
+  co_await AddDataset(api, "data", kDataBytes, 40);
+  for (uint64_t seed = 0; seed < 15; ++seed)
+    EXPECT_TRUE(co_await Commits(api, co_await Submit(api, "in-place", seed, true)));
+  co_await Fill(cluster, api, "data", 0);
+  co_await cluster.client.Sleep(10s);
+  EXPECT_EQ(co_await Problems(cluster), "[]");
+  co_await ExpectToSurviveTheWorst(cluster, api, 20s);
+}
+
+TEST(RebuildRoom, IsKeptBesideTheCopiesThatEpochsInPlaceGetBetweenTwoLosses) {
+  PlaySeeds(EqualDisks(4), FillBesideEpochsInPlace);
+}
+
 // An empty folder may be a mount that comes back, so then only the second copies are sure.
 Task<> LoseACachesSource(size_t files_left, Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "stored", 2'000'000, 200);
@@ -417,9 +460,7 @@ Task<> ReadWithoutRoom(Cluster& cluster, ApiClient& api) {
   EXPECT_THAT(co_await Problems(cluster), HasSubstr(kLack));
   Destroy(cluster, *PlacesOf(cluster, "/s-").begin()->second.begin());
   co_await cluster.client.Sleep(5s);
-  const auto reader = co_await JobReader::Open(api, job, {});
-  const auto discard = [](std::string_view) -> Task<> { co_return; };
-  const Result<> read = co_await Try(reader->ReadShards(0, reader->layout().shards(), discard));
+  const Result<> read = co_await Try(ReadWhole(api, job));
   EXPECT_THAT(read.ok() ? "" : read.error().what(), HasSubstr("disks are too full"));
 }
 

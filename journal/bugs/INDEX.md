@@ -95,6 +95,7 @@
 | [One wrong clock and one restart removed epochs that had a week to live](healing/wrong-clock-expires-epochs.md) | loss | 0.3.0 |
 | [A restart forgot a silent worker](healing/silent-worker-forgotten.md) | wrong answer | 0.3.0 |
 | [A read-only disk took all tries of each repair](healing/bad-disk-attracts-copies.md) | failure | 0.3.0 |
+| [After two losses of three, an epoch of a cache could not be read](healing/cache-needs-half-of-the-machines.md) | failure | 0.6.0 |
 | [A new worker did not rescue a cluster that caches had filled](healing/caches-never-even-out.md) | failure | 0.5.0 |
 | [Copies after one loss, or for a drain, took the room for rebuilds](healing/copies-take-the-room-for-the-second-loss.md) | failure | 0.6.0 |
 | [A damaged disk that turned read-only stopped reads and jobs](healing/damaged-read-only-disk.md) | failure | 0.3.0 |
@@ -125,6 +126,7 @@
 | [A restart forgot the room for rebuilds](healing/restart-forgets-the-room-for-rebuilds.md) | failure | 0.6.0 |
 | [A restart let a waiting load take the room for rebuilds](healing/restart-lets-a-load-take-the-room.md) | failure | 0.6.0 |
 | [Room was kept for the average loss of equal disks and racks](healing/room-was-kept-for-the-average-loss.md) | failure | 0.6.0 |
+| [Between two losses, epochs in place took the room for rebuilds](healing/second-copies-in-place-take-the-room.md) | failure | 0.6.0 |
 | [After two losses, healing took the room for rebuilds](healing/second-copies-take-the-room-for-rebuilds.md) | failure | 0.5.0 |
 | [One small disk stopped jobs and loads](healing/small-disk-stops-jobs-and-loads.md) | failure | 0.3.0 |
 | [A smaller worker stopped every rebuild](healing/small-workers-cannot-rebuild.md) | failure | 0.3.0 |

@@ -25,9 +25,9 @@ Task<> RoomLedger::Run() {
   for (const auto& [holding, finding] : agenda_->all()) unchecked_.insert(holding);
   while (true) {
     if (!(co_await Try(Update())).ok()) is_complete_ = false;
-    co_await coordinator_->host.Sleep(kHeartbeatInterval +
-                                      (kPauseForEachHolding * agenda_->all().size()) +
-                                      (kPauseForEachSum * sums_.needed.table().size()));
+    co_await coordinator_->host.Sleep(
+        kHeartbeatInterval + (kPauseForEachHolding * agenda_->all().size()) +
+        (kPauseForEachSum * (sums_.needed.table().size() + sums_.irreplaceable.table().size())));
   }
 }
 
@@ -75,10 +75,14 @@ void RoomLedger::Replace(Entries entries) {
     return same != others.end() && same->second == one.second;
   };
   for (const auto& old : entries_) {
-    if (!is_in(entries, old)) sum_for(old.second).Remove(*old.second.exposure);
+    if (is_in(entries, old)) continue;
+    sum_for(old.second).Remove(*old.second.exposure);
+    if (old.second.is_irreplaceable) sums_.irreplaceable.Remove(*old.second.exposure);
   }
   for (const auto& now : entries) {
-    if (!is_in(entries_, now)) sum_for(now.second).Add(*now.second.exposure);
+    if (is_in(entries_, now)) continue;
+    sum_for(now.second).Add(*now.second.exposure);
+    if (now.second.is_irreplaceable) sums_.irreplaceable.Add(*now.second.exposure);
   }
   entries_ = std::move(entries);
 }
@@ -89,9 +93,12 @@ bool RoomLedger::Enter(Holding holding, int64_t revision, bool is_needed, Draft&
   const Finding* const finding = agenda_->Find(holding);
   const bool is_seen = finding != nullptr && finding->exposure != nullptr;
   draft.is_complete &= is_seen && finding->revision == revision;
-  if (is_seen)
-    draft.entries[holding.owner] = {.exposure = finding->exposure, .is_needed = is_needed};
-  return is_seen;
+  if (!is_seen) return false;
+  draft.entries[holding.owner] = {
+      .exposure = finding->exposure,
+      .is_needed = is_needed,
+      .is_irreplaceable = holding.kind == Holding::kEpoch && finding->is_irreplaceable};
+  return true;
 }
 
 void RoomLedger::EnterEpochs(const RecordTable<pb::JobRecord>::Records& jobs, Draft& draft) {

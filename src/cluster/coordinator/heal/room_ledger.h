@@ -31,6 +31,7 @@ class RoomLedger {
   struct Entry {
     std::shared_ptr<const Exposure> exposure;
     bool is_needed = false;
+    bool is_irreplaceable = false;
 
     bool operator==(const Entry&) const = default;
   };

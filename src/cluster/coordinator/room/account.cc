@@ -69,12 +69,14 @@ uint64_t Caches::BytesUsedBy(const pb::JobRecord& job) const {
 void StoreIn(pb::RoomAccount& account, const ExposedData& data) {
   Store(data.needed, *account.mutable_needed());
   Store(data.idle_caches, *account.mutable_idle_caches());
+  Store(data.irreplaceable, *account.mutable_irreplaceable());
   account.set_largest_epoch_bytes(data.largest_epoch_bytes);
 }
 
 ExposedData ExposedDataOf(const pb::RoomAccount& account) {
   return {.needed = Restore(account.needed()),
           .idle_caches = Restore(account.idle_caches()),
+          .irreplaceable = Restore(account.irreplaceable()),
           .largest_epoch_bytes = account.largest_epoch_bytes()};
 }
 

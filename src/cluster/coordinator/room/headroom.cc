@@ -43,7 +43,7 @@ double ChanceOfBoth(const Loss& loss) {
 }  // namespace
 
 int64_t LeftAfter(const Loss& loss) {
-  return Signed(loss.free_bytes) - Signed(loss.lost_bytes + MarginOf(loss));
+  return Signed(loss.free_bytes) - Signed(loss.lost_bytes + loss.rescued_bytes + MarginOf(loss));
 }
 
 RoomClaim RoomClaim::OfEpoch(uint64_t bytes, uint32_t copies, uint64_t cache_bytes) {
@@ -105,7 +105,7 @@ int64_t Headroom::LeftIfEmpty(const RoomClaim& claim) const {
 uint64_t BytesLacking(std::span<const Loss> losses) {
   uint64_t most = 0;
   for (const Loss& loss : losses) {
-    most = std::max(most, Beyond(loss.lost_bytes, loss.free_bytes));
+    most = std::max(most, Beyond(loss.lost_bytes + loss.rescued_bytes, loss.free_bytes));
   }
   return most;
 }
@@ -114,7 +114,8 @@ std::vector<uint64_t> BytesToKeepFree(std::span<const WorkerRoom> workers,
                                       std::span<const Loss> losses, uint64_t more_bytes) {
   std::vector<std::pair<double, const Loss*>> by_share;  // Of the free bytes that the loss needs.
   for (const Loss& loss : losses) {
-    const auto room = static_cast<double>(RoomToRebuild(loss.lost_bytes) + more_bytes);
+    const auto room =
+        static_cast<double>(RoomToRebuild(loss.lost_bytes) + loss.rescued_bytes + more_bytes);
     by_share.emplace_back(
         room / static_cast<double>(std::max(Beyond(loss.free_bytes, loss.reserve_bytes), 1UL)),
         &loss);

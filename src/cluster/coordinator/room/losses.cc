@@ -51,7 +51,9 @@ class LossFinder {
     Loss none = none_;
     none.largest_epoch_bytes = data.largest_epoch_bytes;
     if (AreFewEnough(count_max)) {
-      const Tables tables{.needed = BySets(data.needed), .idle = BySets(data.idle_caches)};
+      const Tables tables{.needed = BySets(data.needed),
+                          .idle = BySets(data.idle_caches),
+                          .irreplaceable = BySets(data.irreplaceable)};
       return TryAll(none, 0, tables, count_max, losses);
     }
     std::vector<uint64_t> sizes(domains_.size());
@@ -86,6 +88,7 @@ class LossFinder {
   struct Tables {
     BytesBySet needed;
     BytesBySet idle;
+    BytesBySet irreplaceable;
   };
 
   [[nodiscard]] bool AreFewEnough(uint32_t count_max) const {
@@ -149,6 +152,23 @@ class LossFinder {
     }
   }
 
+  // Of the blobs that outlive the loss, but lose a holder before its last domain goes.
+  static uint64_t BytesRescued(const BytesBySet& by_sets, Set lost) {
+    uint64_t most = 0;
+    for (Set untried = lost; untried != 0; untried &= untried - 1) {
+      const Set earlier = lost & ~(Set{1} << std::countr_zero(untried));
+      uint64_t bytes = 0;
+      for (const auto& [holders, held] : by_sets) {
+        if ((holders & earlier) != 0 && std::has_single_bit(holders & ~earlier) &&
+            (holders & ~lost) != 0) {
+          bytes += held;
+        }
+      }
+      most = std::max(most, bytes);
+    }
+    return most;
+  }
+
   // Adds the loss of `set`, and those that also take smaller domains.
   void TryAll(Loss loss, Set set, const Tables& tables, uint32_t count_max,
               std::vector<Loss>& losses) const {
@@ -156,6 +176,7 @@ class LossFinder {
     loss.share_left = ShareLeft(loss);
     loss.lost_bytes = BytesWithin(tables.needed, set);
     loss.idle_cache_bytes = BytesWithin(tables.idle, set);
+    loss.rescued_bytes = loss.count_left > 1 ? BytesRescued(tables.irreplaceable, set) : 0;
     losses.push_back(loss);
     if (loss.count == count_max) return;
     for (size_t place = std::bit_width(set); place < domains_.size(); ++place) {

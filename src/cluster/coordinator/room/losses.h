@@ -23,6 +23,7 @@ struct WorkerRoom {
 struct ExposedData {
   Exposure needed;       // The epochs that can be rebuilt, and the caches that they are made from.
   Exposure idle_caches;  // All other caches. They need room only once a job uses them.
+  Exposure irreplaceable;  // Of `needed`, the epochs whose last copies get a second at once.
   uint64_t largest_epoch_bytes = 0;
 };
 
@@ -39,6 +40,10 @@ struct Loss {
   uint64_t free_bytes = 0;
   uint64_t reserve_bytes = 0;
   uint64_t lost_bytes = 0;  // Of the needed data.
+
+  // If the domains go one after another, the survivors take second copies of so much in between. A
+  // bound of `lost_bytes` covers these already.
+  uint64_t rescued_bytes = 0;
   uint64_t idle_cache_bytes = 0;
   uint64_t largest_epoch_bytes = 0;
 
