@@ -306,6 +306,7 @@
 | [A commit tried every block on a machine that could fetch none](jobs/commit-tries-every-block-in-vain.md) | minor | 0.4.0 |
 | [After a takeover, a job in waves crawls at its slow senders](jobs/crawl-after-a-takeover.md) | minor | open |
 | [A coordinator that was cut off a third time kept its jobs](jobs/cut-off-coordinator-keeps-its-jobs.md) | minor | 0.5.0 |
+| [A worker that was cut off from some others made one of them a suspect](jobs/cut-off-worker-makes-another-a-suspect.md) | minor | 0.6.0 |
 | [A failed cut held up a worker's event loop](jobs/failed-cut-cancels-its-neighbours.md) | minor | 0.4.0 |
 | [On slow links, a job's first pulls made a worker seem gone](jobs/first-pulls-silence-a-worker.md) | minor | 0.5.0 |
 | [A job in waves waits for minutes if half of the disks hang](jobs/half-of-the-disks-hang.md) | minor | open |

@@ -32,6 +32,21 @@ constexpr double kScoreForLateRuns = 4;
 // This makes no suspect. In a crowd, the next job soon shows whether it was only a hiccup.
 constexpr double kScoreForWarning = 1;
 
+// A worker that is cut off from some others can be found slow before enough of them have voted. Its
+// runs then move, so they never do, and they would seem slow for no cause.
+void AddSlowSources(std::span<const Attempt* const> orders, const std::set<WorkerId>& slow,
+                    std::set<WorkerId>& awaited) {
+  std::set<WorkerId> stuck;
+  for (const Attempt* attempt : orders) {
+    if (!attempt->status.stuck_on().empty()) stuck.insert(attempt->worker);
+  }
+  for (const Attempt* attempt : orders) {
+    for (const WorkerId source : IdsIn<WorkerId>(attempt->status.stuck_on())) {
+      if (slow.contains(source) && stuck.contains(source)) awaited.insert(source);
+    }
+  }
+}
+
 }  // namespace
 
 Stragglers::Stragglers(Fleet fleet, JobWorkers& job_workers, Duration first_guess, bool keeps_score,
@@ -64,6 +79,7 @@ std::set<WorkerId> Stragglers::Find(std::span<const Attempt* const> under_way,
   const auto must_wait = [this](WorkerId worker) { return !MayDoWithout(worker); };
   std::erase_if(slow, must_wait);
   std::erase_if(awaited, must_wait);
+  AddSlowSources(orders, slow, awaited);
   AddToScores(slow, awaited, orders.size());
   slow.merge(awaited);
   for (const WorkerId worker : slow) found_[worker] = now;
