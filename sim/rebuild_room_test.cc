@@ -201,6 +201,7 @@ Task<> RestartAllBesideAWaitingLoad(bool workers_first, Cluster& cluster, ApiCli
   co_await cluster.client.Sleep(5s);
   std::vector<Server*> first = cluster.Workers();
   std::vector<Server*> last;
+  last.reserve(cluster.coordinators.size());
   for (Server& coordinator : cluster.coordinators) last.push_back(&coordinator);
   if (!workers_first) std::swap(first, last);
   for (Server* server : last) server->Halt(false);
