@@ -302,7 +302,7 @@ Task<> AddARackOfOne(Cluster& cluster, ApiClient& api) {
 TEST(RebuildRoom, AnEmptyMachineInANewRackStopsNoJob) {
   ClusterPlan plan = EqualDisks(4);
   plan.disk_bytes.push_back(kDiskBytes);
-  EXPECT_EQ(Play(1, plan, AddARackOfOne).violation, "");
+  PlaySeeds(plan, AddARackOfOne);
 }
 
 // The second try finds the copies that the first has left in the larger racks.

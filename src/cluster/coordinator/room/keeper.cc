@@ -142,7 +142,8 @@ void RoomKeeper::Review() {
   const uint64_t lacking_bytes = BytesLacking(losses);
   lacking_bytes_ = lacking_bytes - std::min(lacking_bytes, passing_bytes);
   if (is_known_ && is_settled_)
-    counted_ = counted_.Revised(DomainsPresent(*membership_), for_new_data_.losses);
+    counted_ =
+        counted_.Revised(DomainsPresent(*membership_), for_new_data_.losses, owed_ + passing);
   std::erase_if(losses, [this](const Loss& loss) { return !counted_.Promises(loss); });
   headroom_ = Headroom(losses, unplaced_cache_bytes_);
   copy_limits_ = CopyLimits(std::move(answering.losses), stalled_bytes_);

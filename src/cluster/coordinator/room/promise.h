@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <span>
 
-#include "cluster/coordinator/room/losses.h"
+#include "cluster/coordinator/room/headroom.h"
 
 namespace eshuf {
 
@@ -17,8 +17,10 @@ struct CountedDomains {
 
   [[nodiscard]] bool Promises(const Loss& loss) const;
 
-  // In a cluster that has the `present` domains, silent ones too, and these `losses`.
-  [[nodiscard]] CountedDomains Revised(CountedDomains present, std::span<const Loss> losses) const;
+  // In a cluster that has the `present` domains, silent ones too, and these `losses`. They do not
+  // yet show the data of the `claim`.
+  [[nodiscard]] CountedDomains Revised(CountedDomains present, std::span<const Loss> losses,
+                                       const RoomClaim& claim) const;
 };
 
 }  // namespace eshuf
