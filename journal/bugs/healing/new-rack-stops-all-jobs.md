@@ -14,5 +14,6 @@ Until then jobs and loads go by the earlier promise, and `health` says what is l
 **Test.** `RebuildRoom.AnEmptyMachineInANewRackStopsNoJob`, which also restarts the coordinators before and after the promise has risen.
 
 **What failed.** I first judged the room by the healer's account alone. In 1 of 7 seeds the machine joined before that had the latest epochs, and seemed large enough.
+Reading all jobs first did not end that: segments that had moved to the machine left the lost bytes before its heartbeat showed them. The room is now judged after both.
 
 **Not chosen.** Passing over every loss whose survivors are too small even when empty needs no record. But a cluster that had lost a machine would then go on filling, and one whose new rack was nearly large enough would still stop.

@@ -79,6 +79,8 @@ Task<> RoomKeeper::ReadCatalog() {
   const uint64_t reading = ++readings_;
   const int64_t admissions = admissions_wanted_;
   is_awaited_ |= co_await ReadAccount();
+  const CountedDomains present = DomainsPresent(*membership_, losses_);
+  is_awaited_ |= is_settled_ && counted_ != present;
   if (is_known_ && !is_awaited_ && uncovered_.empty() && cache_bytes_.empty()) co_return;
 
   // A job's datasets are older than the job. So only those of the jobs read first are all known.
@@ -111,7 +113,17 @@ Task<> RoomKeeper::ReadCatalog() {
   co_await UntilDisksAreHeard(*host_, *membership_);
   owed_ = owed;
   std::erase_if(uncovered_, [reading](const auto& job) { return job.second.noted_in < reading; });
+  if (is_settled_ && counted_ != present && present == DomainsPresent(*membership_, losses_))
+    PromiseMore();
   Review();
+}
+
+// Only at the end of a reading are all jobs known, and all that the account has moved is on disk.
+void RoomKeeper::PromiseMore() {
+  const Survivors survivors =
+      SurvivorsForNewData(*membership_, stored_, ExposedDataOf(stored_), losses_);
+  counted_ = counted_.Revised(DomainsPresent(*membership_, losses_), survivors.losses,
+                              owed_ + Passing(), /*is_current=*/true);
 }
 
 void RoomKeeper::Adopt(pb::RoomAccount& account, uint64_t stalled_bytes) {
@@ -141,9 +153,10 @@ void RoomKeeper::Review() {
   losses.insert(losses.end(), answering.losses.begin(), answering.losses.end());
   const uint64_t lacking_bytes = BytesLacking(losses);
   lacking_bytes_ = lacking_bytes - std::min(lacking_bytes, passing_bytes);
-  if (is_known_ && is_settled_)
-    counted_ =
-        counted_.Revised(DomainsPresent(*membership_), for_new_data_.losses, owed_ + passing);
+  if (is_known_ && is_settled_) {
+    counted_ = counted_.Revised(DomainsPresent(*membership_, losses_), for_new_data_.losses,
+                                owed_ + passing, /*is_current=*/false);
+  }
   std::erase_if(losses, [this](const Loss& loss) { return !counted_.Promises(loss); });
   headroom_ = Headroom(losses, unplaced_cache_bytes_);
   copy_limits_ = CopyLimits(std::move(answering.losses), stalled_bytes_);

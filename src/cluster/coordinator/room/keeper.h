@@ -83,6 +83,7 @@ class RoomKeeper {
   Task<> FollowWorkers();
   Task<> ReadCatalog();
   Task<bool> ReadAccount();
+  void PromiseMore();
   [[nodiscard]] bool IsTight() const;
   [[nodiscard]] uint64_t LimitOfCopies(WorkerId to, DiskUse use, const pb::Blob* spare) const;
 

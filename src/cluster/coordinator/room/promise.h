@@ -18,9 +18,11 @@ struct CountedDomains {
   [[nodiscard]] bool Promises(const Loss& loss) const;
 
   // In a cluster that has the `present` domains, silent ones too, and these `losses`. They do not
-  // yet show the data of the `claim`.
+  // yet show the data of the `claim`. Unless that `is_current`, no room is taken to suffice.
   [[nodiscard]] CountedDomains Revised(CountedDomains present, std::span<const Loss> losses,
-                                       const RoomClaim& claim) const;
+                                       const RoomClaim& claim, bool is_current) const;
+
+  bool operator==(const CountedDomains&) const = default;
 };
 
 }  // namespace eshuf

@@ -87,11 +87,13 @@ Survivors SurvivorsForNewData(const Membership& membership, const pb::RoomAccoun
   return survivors;
 }
 
-CountedDomains DomainsPresent(const Membership& membership) {
+CountedDomains DomainsPresent(const Membership& membership, uint32_t count) {
   Workers workers = membership.Counted();
   std::erase_if(workers, [](const Member* worker) { return worker->drains(); });
-  return {.machines = static_cast<uint32_t>(CountDomains(workers, Domain::kMachine)),
-          .racks = static_cast<uint32_t>(CountDomains(workers, Domain::kRack))};
+  const auto of_kind = [&](Domain kind) {
+    return std::min<uint32_t>(CountDomains(workers, kind), count + 1);
+  };
+  return {.machines = of_kind(Domain::kMachine), .racks = of_kind(Domain::kRack)};
 }
 
 bool Answers(const Membership& membership, const Member& worker) {

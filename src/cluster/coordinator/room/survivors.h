@@ -25,8 +25,9 @@ struct Survivors {
 Survivors SurvivorsForNewData(const Membership& membership, const pb::RoomAccount& account,
                               const ExposedData& data, uint32_t count);
 
-// Of all workers that are not drained, however long they have been silent.
-CountedDomains DomainsPresent(const Membership& membership);
+// Of all workers that are not drained, however long they have been silent. It counts no more than
+// `count` losses need.
+CountedDomains DomainsPresent(const Membership& membership, uint32_t count);
 
 // Whether the healer counts on the worker's copies just now.
 bool Answers(const Membership& membership, const Member& worker);
