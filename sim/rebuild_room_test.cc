@@ -325,6 +325,30 @@ TEST(RebuildRoom, ALoadDoesNotPassOverARackThatKeepsIt) {
   PlaySeeds(EqualDisks(5), LoadBesideARackWhoseRoomIsKept);
 }
 
+// While the rack is away, the others take its copies.
+Task<> ReplaceTheDisksOfARack(Duration away, Cluster& cluster, ApiClient& api) {
+  co_await NameRacks(cluster, "aabbcc");
+  co_await AddDataset(api, "data", 2 * kDataBytes, 40);
+  co_await Fill(cluster, api, "data", 100 * cluster.world.dice().Below(2));
+  co_await cluster.client.Sleep(10s);
+  for (const size_t machine : {4, 5}) {
+    WorkerOn(cluster, machine).Halt(true);
+    WorkerOn(cluster, machine).disk.Replace({});
+  }
+  co_await cluster.client.Sleep(away);
+  for (const size_t machine : {4, 5}) WorkerOn(cluster, machine).Resume(true);
+  co_await cluster.client.Sleep(90s);
+  for (const auto& [block, holders] : PlacesOf(cluster, kBlocks))
+    EXPECT_GE(*holders.rbegin(), 4) << block;
+  EXPECT_EQ(co_await Problems(cluster), "[]");
+  co_await ExpectToSurviveTheWorst(cluster, api, 0s);
+}
+
+TEST(RebuildRoom, KeepsNoBlockFromARackThatLacksIt) {
+  for (const Duration away : {0s, 30s})
+    PlaySeeds(EqualDisks(6), std::bind_front(ReplaceTheDisksOfARack, away));
+}
+
 Task<> FreeRoomForOneOfMany(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", kDataBytes, 40);
   const std::vector<std::string> epochs = co_await Fill(cluster, api, "data", 0);

@@ -84,6 +84,7 @@
 | [Nodes of one host at different addresses counted as several machines](healing/one-host-at-several-addresses.md) | loss | 0.5.0 |
 | [Copies from a raised `--copies` were deleted by a lower flag](healing/raised-copies-deleted.md) | loss | 0.3.0 |
 | [Beside large jobs, repairs got a few percent of the links](healing/repairs-starve-beside-jobs.md) | loss | 0.6.0 |
+| [A rack with new disks never got its blocks back](healing/replaced-rack-gets-no-blocks.md) | loss | 0.6.0 |
 | [While caches were read again, nothing else was healed](healing/reread-stops-healing.md) | loss | 0.5.0 |
 | [A worker at another's old address made the cluster forget that machine](healing/reused-address-forgets-machine.md) | loss | 0.3.0 |
 | [Damage on a shelf showed only when its document was needed](healing/shelves-are-never-checked.md) | loss | 0.5.0 |

@@ -142,7 +142,8 @@ std::optional<Balance::Move> Balance::Spread(const Stored& blob) {
   for (const bool only_in_set : {true, false}) {
     for (const WorkerId from : givers) {
       const auto takes = [](WorkerId /*worker*/) { return true; };
-      const Move move{from, Place(blob, Without(blob.holders, from), only_in_set, takes)};
+      const Move move{
+          from, Place(blob, Without(blob.holders, from), only_in_set, takes, DiskUse::kExposed)};
       if (move.to != nullptr && RacksOf(blob, move) > RacksOf(blob)) return move;
     }
   }

@@ -37,9 +37,9 @@ void Disks::Age() {
   }
 }
 
-bool Disks::HasRoom(WorkerId worker, uint64_t bytes, DiskUse use, const pb::Blob* segment) const {
+bool Disks::HasRoom(WorkerId worker, uint64_t bytes, DiskUse use, const pb::Blob* blob) const {
   const Account& account = AccountOf(worker);
-  const uint64_t limit = limit_ ? limit_(worker, use, segment) : UINT64_MAX;
+  const uint64_t limit = limit_ ? limit_(worker, use, blob) : UINT64_MAX;
   const bool may_fill = use == DiskUse::kWork || (use == DiskUse::kRescue && limit == UINT64_MAX);
   return charged_bytes_ + bytes <= limit &&
          account.Room() > bytes + (may_fill ? 0 : account.disk.reserve_bytes);

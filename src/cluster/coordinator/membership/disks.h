@@ -24,8 +24,8 @@ namespace eshuf {
 enum class DiskUse : uint8_t {
   kWork,     // Runs, segments and documents, of jobs and rebuilds. They may fill the disk.
   kRescue,   // The second copy of what cannot be made again. It yields only to what is lost now.
-  kExposed,  // What the room for rebuilds is kept for: a leaving segment, or a needed cache's
-             // block.
+  kExposed,  // What the room for rebuilds is kept for: a leaving segment, a needed cache's
+             // block, or a block that a rack lacks.
   kStore,    // Any other copy.
 };
 
@@ -44,14 +44,14 @@ class Disks {
   void Age();
 
   // All of these take only workers that have been heard of.
-  // If the bytes are a copy of a `segment`, its holders may make the room suffice.
+  // If the bytes are a copy of a `blob`, its holders may make the room suffice.
   [[nodiscard]] bool HasRoom(WorkerId worker, uint64_t bytes, DiskUse use,
-                             const pb::Blob* segment = nullptr) const;
+                             const pb::Blob* blob = nullptr) const;
   void Charge(WorkerId worker, uint64_t bytes);
   void NoteFull(WorkerId worker);
 
   // Until the next call, a worker takes no more bytes than `limit` says, less all charges since.
-  using Limit = std::function<uint64_t(WorkerId, DiskUse, const pb::Blob* segment)>;
+  using Limit = std::function<uint64_t(WorkerId, DiskUse, const pb::Blob* blob)>;
   void LimitCopies(Limit limit);
 
   // What loads must leave free beside the reserve, which the workers see to themselves. It has no

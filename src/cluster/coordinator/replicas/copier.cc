@@ -12,7 +12,6 @@
 #include "cluster/protocol/blobs.pb.h"
 #include "cluster/protocol/link_limits.h"
 #include "cluster/store/remote_blobs.h"
-#include "cluster/store/segment.h"
 #include "runtime/base/stride.h"
 #include "runtime/base/task_group.h"
 
@@ -232,10 +231,8 @@ bool Copier::HasRoom(const Member& worker, Cargo cargo, Urgency urgency) const {
   const Membership& membership = fleet_.membership;
   const uint64_t bytes =
       cargo.bytes + (unwritten_bytes_ / std::max(membership.MachinesUsable(), 1U));
-  const pb::Blob& blob = cargo.blobs.front();
-  const pb::Blob* const segment = blob.name().starts_with(kSegmentNamePrefix) ? &blob : nullptr;
   return !worker.disk_fails() &&
-         membership.disks().HasRoom(worker.id(), bytes, UseOf(urgency), segment);
+         membership.disks().HasRoom(worker.id(), bytes, UseOf(urgency), &cargo.blobs.front());
 }
 
 // A worker's load is what it receives, and then how full it is.

@@ -33,7 +33,7 @@ inline RoomByRack RoomInRacks(const Membership& membership) {
     if (worker->disk_fails()) continue;
     const uint64_t bytes = WorkerMemory{worker->heartbeat.memory_bytes()}.BlockBytes();
     racks[LocationOf(*worker).rack] |=
-        membership.disks().HasRoom(worker->id(), bytes, DiskUse::kStore);
+        membership.disks().HasRoom(worker->id(), bytes, DiskUse::kExposed);
   }
   return racks;
 }

@@ -7,6 +7,7 @@
 
 #include "cluster/coordinator/membership/placement_candidates.h"
 #include "cluster/protocol/timing.h"
+#include "cluster/store/segment.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/task_group.h"
 
@@ -176,12 +177,27 @@ void RoomKeeper::ReviewIfWorkersFellSilent() {
   if (!std::ranges::all_of(answering_, answers)) Review();
 }
 
-uint64_t RoomKeeper::LimitOfCopies(WorkerId to, DiskUse use, const pb::Blob* spare) const {
+// No room is kept from a block for a loss that would destroy it, since rebuilds need that block. A
+// cache's block has one holder, and can be read again.
+uint64_t RoomKeeper::LimitOfCopies(WorkerId to, DiskUse use, const pb::Blob* blob) const {
   if (use == DiskUse::kWork || use == DiskUse::kExposed) return CopyLimits::kNone;
   if (use == DiskUse::kRescue) return copy_limits_.ForRescues();
   const Location location = LocationOf(*membership_->Find(to));
-  if (spare == nullptr) return copy_limits_.ForOthers(location);
-  return copy_limits_.ForSpares(location, LocationsOf(*membership_, HoldersOf(*spare)));
+  if (blob == nullptr) return copy_limits_.ForOthers(location);
+  const auto answers = [this](WorkerId id) {
+    const Member* const holder = membership_->Find(id);
+    return holder != nullptr && Answers(*membership_, *holder);
+  };
+  std::vector<Location> holders;
+  for (const WorkerId id : HoldersOf(*blob)) {
+    if (answers(id)) holders.push_back(LocationOf(*membership_->Find(id)));
+  }
+  if (!blob->name().starts_with(kSegmentNamePrefix)) {
+    if (holders.size() < 2) return copy_limits_.ForOthers(location);
+    if (CountInRack(holders, location.rack) == 0 && CountRacks(holders) < holders.size())
+      return CopyLimits::kNone;
+  }
+  return copy_limits_.ForSpares(location, holders);
 }
 
 RoomClaim RoomKeeper::ClaimOf(const pb::JobRecord& job) const {

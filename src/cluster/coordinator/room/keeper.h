@@ -85,7 +85,7 @@ class RoomKeeper {
   Task<bool> ReadAccount();
   void PromiseMore();
   [[nodiscard]] bool IsTight() const;
-  [[nodiscard]] uint64_t LimitOfCopies(WorkerId to, DiskUse use, const pb::Blob* spare) const;
+  [[nodiscard]] uint64_t LimitOfCopies(WorkerId to, DiskUse use, const pb::Blob* blob) const;
 
   Host* host_;
   Catalog* catalog_;
