@@ -69,4 +69,5 @@ def test_a_coordinator_that_waits_for_a_witness_is_not_ready(nodes, tmp_path):
     )
     nodes.launch(1)
     wait_until(lambda: status(nodes, "/readyz") == 200, "one witness of three is enough")
-    assert status(nodes, "/v1/jobs") == 200
+    # A token's last verdict is kept for a moment.
+    wait_until(lambda: status(nodes, "/v1/jobs") == 200, "the token is taken")
