@@ -322,6 +322,7 @@
 | [Small jobs in a crowd made healthy workers suspects](jobs/small-jobs-make-suspects.md) | minor | 0.4.0 |
 | [Workers that hardly run set a job's pace (open)](jobs/starved-workers-set-the-pace.md) | minor | open |
 | [A takeover at the commit repeated most of a job](jobs/takeover-at-the-commit-repeats-the-job.md) | minor | 0.6.0 |
+| [After a takeover, a task that is nearly done is split](jobs/takeover-splits-a-task-that-is-nearly-done.md) | minor | 0.6.0 |
 | [Verdicts on slow receivers flickered](jobs/verdicts-on-receivers-flicker.md) | minor | 0.4.0 |
 
 ## loads

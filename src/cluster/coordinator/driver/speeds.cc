@@ -125,9 +125,16 @@ void Speeds::Note(const Attempt& attempt) {
   const double gain = DoneBy(attempt) - std::exchange(seen->done, DoneBy(attempt));
   const double idle =
       status.seconds_idle() - std::exchange(seen->seconds_idle, status.seconds_idle());
-  if (is_adopted) return;
   const uint32_t end = status.places_end() > 0 ? status.places_end() : attempt.range.end;
-  news.cells += std::max(gain, 0.0) * (end - attempt.range.begin);
+  const double cells = std::max(gain, 0.0) * (end - attempt.range.begin);
+  if (is_adopted) {
+    // Without that work, the part of the task that does not show would make it seem slow.
+    const double busy = Seconds(attempt.heard - *attempt.started) - idle;
+    if (work_.visible_share < 1 && cells > 0 && busy > 0)
+      track.usual = track.usual.Plus(Effort::Of(cells, busy, idle));
+    return;
+  }
+  news.cells += cells;
   if (attempt.started || status.done()) {
     news.seconds_idle = std::max(std::min(news.seconds_idle.value_or(idle), idle), 0.0);
   }

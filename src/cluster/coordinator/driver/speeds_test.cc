@@ -50,7 +50,8 @@ class SpeedsTest : public testing::Test {
         status.set_seconds_idle(status.seconds_idle() + (doing.idle * Seconds(kStep)));
         task.heard = now_;
       }
-      speeds_.Follow(under_way, {.now = now_, .horizon = 20});
+      speeds_.Follow(under_way,
+                     {.now = now_, .horizon = 20, .wait_share = [](WorkerId) { return 0.0; }});
     }
   }
 
@@ -123,6 +124,17 @@ TEST_F(SpeedsTest, ProgressInBurstsLeavesMoreDoubt) {
     Pass(kStep, {.rate = 2.5});
   }
   EXPECT_GT(speeds_.Of(kFirst).speed_max, 1);
+}
+
+TEST_F(SpeedsTest, ATakeoverMakesNoTaskSeemSlowerInThePartThatDoesNotShow) {
+  const Speeds::Work work{.visible_share = 0.5, .stall_guess = 5s};
+  speeds_ = Speeds(work);
+  Pass(9s, {.rate = 10}, {.rate = 10});
+  speeds_ = Speeds(work);
+  for (Attempt& task : tasks_) task.begun = now_;
+  Pass(1s, {.rate = 10}, {.rate = 10});
+  Pass(2s, {.rate = 0}, {.rate = 0});
+  EXPECT_NEAR(speeds_.Of(kFirst).capacity, 0.5 * kCells / 12, 1);
 }
 
 }  // namespace
