@@ -386,6 +386,7 @@
 | [A load that was paused for minutes blamed a disk that had long recovered](loads/paused-load-blames-a-disk.md) | minor | 0.3.0 |
 | [A load that had been paused was said to be denied](loads/paused-load-said-to-be-denied.md) | minor | 0.3.0 |
 | [A piped load replaced a lost copy one round late](loads/pipe-mends-by-an-old-grant.md) | minor | 0.6.0 |
+| [A piped load kept the copies whose receipts it never got](loads/piped-load-keeps-unanswered-copies.md) | minor | 0.6.0 |
 | [A refused load waits for its idle pipe](loads/refused-load-waits-for-its-pipe.md) | minor | 0.6.0 |
 | [The same columns of a wider table were called different records](loads/wider-table-is-called-different.md) | minor | 0.6.0 |
 

@@ -5,6 +5,7 @@ import contextlib
 import random
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -115,5 +116,33 @@ def test_a_load_gives_back_the_copies_that_it_made_for_a_paused_holder(start_clu
         wait_until(lambda: not any(map(lacks_copies, names(cluster))), "others have its copies")
         paused.resume()
         wait_until(lambda: set(whole_blocks(cluster)) == names(cluster), "each block has three")
+        _, said = load.communicate()
+    assert (load.returncode, fewest_copies(cluster)) == (0, 3), said
+
+
+def test_a_load_gives_back_the_copies_whose_receipts_it_never_got(start_cluster):
+    """The worker is paused as its first file appears, which is mostly before it has answered."""
+
+    def own():
+        return {path.name for path in paused.dir.glob("blobs/*/block-0*")}
+
+    def others_have(name):
+        return len([one for one in holders(cluster, name) if one != paused]) == 3
+
+    cluster = start_cluster(workers=4, coordinators=1)
+    paused = cluster.workers[0]
+    with (
+        cluster.start("dataset", "add", "d", "-", stdin=subprocess.PIPE) as load,
+        ThreadPoolExecutor(1) as pool,
+    ):
+        written = pool.submit(lambda: (load.stdin.write(DATA), load.stdin.flush()))
+        while not own() and load.poll() is None:
+            pass
+        paused.pause()
+        stored = own()
+        written.result()
+        wait_until(lambda: sum(map(others_have, names(cluster))) >= BLOCKS, "others have all")
+        paused.resume()
+        wait_until(lambda: stored <= set(whole_blocks(cluster)), "each of those has three copies")
         _, said = load.communicate()
     assert (load.returncode, fewest_copies(cluster)) == (0, 3), said

@@ -76,6 +76,8 @@ Task<> Rereplicator::GiveBackSurplus() {
       DropHolder(*loaded, *index);
     }
   }
+  while (const auto call = part_->sender.TakeFailedCall())
+    unconfirmed_[{call->loaded->block().blob().name(), call->worker}] = call->loaded;
   std::erase_if(unconfirmed_, [&](const auto& entry) {
     const auto& [copy, loaded] = entry;
     if (LacksCopies(*loaded) || HasStaleReceipt(*loaded)) return false;

@@ -104,6 +104,18 @@ Task<> BlockSender::Store(pb::LoadedBlock& loaded, BlobBytes bytes) {
   Setbacks setbacks(*session_);
   co_await Finish(loaded, bytes, setbacks);
   storing_.erase(&loaded);
+  for (const WorkerId worker : setbacks.failed_workers())
+    failed_calls_.push_back({&loaded, worker, session_->host().Now()});
+}
+
+std::optional<BlockSender::FailedCall> BlockSender::TakeFailedCall() {
+  if (failed_calls_.empty() ||
+      session_->host().Now() - failed_calls_.front().ended < kTransferTimeout) {
+    return std::nullopt;
+  }
+  const FailedCall call = failed_calls_.front();
+  failed_calls_.pop_front();
+  return call;
 }
 
 // A worker that is asked to fetch a block that it has only checks its copy, and signs for it.

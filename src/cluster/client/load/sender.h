@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstddef>
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -86,6 +87,16 @@ class BlockSender {
   // `also_fresh`, each other holder that takes data does so too.
   Task<> RenewReceipts(pb::LoadedBlock& loaded, bool also_fresh = false);
 
+  // A call of Store that has failed may have left a copy.
+  struct FailedCall {
+    const pb::LoadedBlock* loaded;
+    WorkerId worker;
+    Instant ended;
+  };
+
+  // Gives each once, and only when its worker can no longer be waiting for a silent source.
+  std::optional<FailedCall> TakeFailedCall();
+
   [[nodiscard]] bool LacksCopies(const pb::Blob& blob) const;
   [[nodiscard]] bool IsStoring(const pb::LoadedBlock& loaded) const {
     return storing_.contains(&loaded);
@@ -119,6 +130,7 @@ class BlockSender {
   uint64_t measured_bytes_ = 0;  // Those calls had at least half as many, and at most twice.
   Instant last_success_;
   std::map<Link, Instant> failed_links_;
+  std::deque<FailedCall> failed_calls_;
   std::set<const pb::LoadedBlock*> storing_;  // A Store that fails ends the load.
 };
 
