@@ -1,5 +1,6 @@
 """What the patterns of a request stood for, so that ranks and resumed runs can ask for the same."""
 
+import fnmatch
 import hashlib
 import json
 from collections.abc import Callable
@@ -16,7 +17,8 @@ Fields: TypeAlias = dict[str, Any]
 # fields. From `epochs`, it also has the `noted` digests of datasets that it does not depend on yet,
 # the digests of those that the run has `partly_used`, the number of its `epoch`, what it has
 # `taken` of each dataset (see client/takings.py), any `mixtures` so far, and its jobs' `inputs`.
-# It is plain JSON.
+# It also names the patterns that it has `asked` by, and has the names for its earlier stages' other
+# patterns as `earlier_patterns`. It is plain JSON.
 Match: TypeAlias = dict[str, Any]
 
 AMOUNTS = {"weights", "size", "records", "max_repeat"}  # These come down to repeats.
@@ -112,6 +114,23 @@ def are_of_one_run(one: Match, other: Match) -> bool:
 def is_of_names(match: Match) -> bool:
     """Whether its run had no pattern."""
     return match.get("patterns") == {}
+
+
+def patterns_in(match: Match) -> dict[str, list[str]]:
+    """The names that each pattern has stood for, in any stage of the run."""
+    names = match.get("fields", {}).get("datasets", ())
+    own = {
+        pattern: [name for name in names if _is_matched(name, pattern)]
+        for pattern in match.get("asked", ())
+        if names
+    }
+    return dict(match.get("earlier_patterns", {}) | own | match.get("patterns", {}))
+
+
+def _is_matched(name: str, pattern: str) -> bool:
+    """The cluster also negates with `^`, and matches a team only if the pattern has one."""
+    is_alike = ("/" in name) == ("/" in pattern)
+    return is_alike and fnmatch.fnmatchcase(name, pattern.replace("[^", "[!"))
 
 
 def is_own(match: Match, fields: Fields) -> bool:

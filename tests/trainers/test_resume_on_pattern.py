@@ -1,6 +1,7 @@
 """A resumed run is made of the datasets that it began with, whatever its pattern matches now."""
 
 import itertools
+import json
 
 import pytest
 from plain_epochs import client_of
@@ -121,6 +122,42 @@ def test_a_next_stage_may_be_given_a_match_without_patterns(cluster, name, grow,
     assert len(later) == 2 * COUNT
 
 
+STAGES = [
+    {"weights": None},
+    {"only_holdout": False},
+    {"repeat": [1]},
+    {"mixture": lambda _: {}},
+    {"mixture": lambda _: {}, "holdout": None},
+]
+
+
+@pytest.mark.parametrize("team", ["", "admin/"])
+@pytest.mark.parametrize("first", [{}, STAGES[3]], ids=["plain", "phases"])
+def test_a_pattern_keeps_its_datasets_whatever_else_changes(cluster, name, grow, first, team):
+    def after(match, datasets, **options):
+        number = match["epoch"] + 1 if match else 0
+        [epoch] = client_of(cluster).epochs(datasets, [number], seed=1, match=match, **options)
+        return len(epoch), json.loads(json.dumps(epoch.match))
+
+    pattern = f"{team}{name}-[^x]*"
+    _, match = after(None, pattern, **first)
+    grow()
+    for options in STAGES:
+        count, later = after(match, pattern, **options)
+        assert count == after(later, pattern, repeat=[2])[0] / 2 == COUNT, options
+    for _ in "a stage without the pattern", "its resume":
+        _, match = after(match, f"{name}-{COUNT}")
+    assert after(match, pattern)[0] == COUNT
+    assert after(match, [pattern, f"{name}-{COUNT}"])[0] == 2 * COUNT
+    assert after(match, f"{name}-*")[0] == 2 * COUNT
+    cluster.run("dataset", "rm", f"{name}-0")
+    with pytest.raises(RefusedError, match=f"no dataset .*{name}-0"):
+        after(match, pattern)
+    cluster.run("dataset", "add", f"{name}-0", "-", "--format=lines", input=b"other\n")
+    with pytest.raises(RefusedError, match="was replaced"):
+        after(match, pattern)
+
+
 HOLDOUT = {"holdout": 0.1, "holdout_by": "content"}
 
 
@@ -147,6 +184,15 @@ def test_lightning_checks_a_resume_as_a_match_would(
         fit(run(**then), None, path)
     for allowed in first, then | {"match": {}}:
         assert {number for number, _ in fit(run(**allowed), None, path).seen} == {2}
+
+
+@pytest.mark.parametrize("options", [STAGES[0], STAGES[3]], ids=["plain", "phases"])
+def test_lightning_lets_no_other_argument_widen_a_pattern(cluster, name, grow, tmp_path, options):
+    path = checkpoint_after(1, Run(cluster, name), tmp_path)
+    assert fit(Run(cluster, name, **options), None, path).seen == order()[COUNT:]
+    grow()
+    with pytest.raises(RefusedError, match="stood for other datasets"):
+        fit(Run(cluster, name, **options), None, path)
 
 
 def test_lightning_remembers_what_an_earlier_stage_took(cluster, name, grow, tmp_path):

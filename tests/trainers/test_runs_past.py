@@ -153,6 +153,23 @@ def test_a_run_keeps_its_holdout(cluster, train, names, then):
     assert_each_once([before, held_out])
 
 
+@pytest.mark.parametrize("kind", ["plain", "phases", "after another stage"])
+def test_a_holdout_by_position_is_not_lost_to_a_changed_copy(cluster, train, names, kind):
+    holdout, copy = HOLDOUT | {"holdout_by": "position"}, f"{names[0]}-v2"
+    records = b"".join(b"web %d\n" % i for i in range(-1, COUNT))
+    cluster.run("dataset", "add", copy, "-", input=records)
+    train(1, **holdout)
+    if kind == "after another stage":
+        train(2, names[1])
+    plain, confirmed = {}, {"new_sources": True}
+    if kind == "phases":
+        plain, confirmed = {"mixture": [{}] * 4}, {"mixture": [{}, confirmed, {}, {}]}
+    with pytest.raises(RefusedError, match=f"leaves out {names[0]},.*: {copy}.*new_sources"):
+        train(3, copy, **holdout, **plain)
+    assert all(train(3, copy, **holdout, **confirmed))
+    assert all(train(4, copy, **holdout, **plain))
+
+
 @pytest.mark.parametrize("steps", [None, 3], ids=["between epochs", "within one"])
 def test_a_stage_may_follow_one_with_a_pattern(train, names, steps):
     train(1, f"{names[0]}*")

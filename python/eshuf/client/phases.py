@@ -99,6 +99,12 @@ class PhasedSeries(Series):
             self.pin(match)
             self._must_have_matched = True
 
+    def _patterns_found(self) -> dict[str, list[str]]:
+        return self._found
+
+    def _has_new_sources(self, number: int) -> bool:
+        return bool((self._fields | self._phase(number)).get("new_sources"))
+
     def _check_continued(self) -> None:
         """The mixtures say what it goes on in, so `_plan_next` checks that."""
 
@@ -129,7 +135,7 @@ class PhasedSeries(Series):
         """It matches no pattern for the run, and notes no dataset."""
         if (key := json.dumps(phase)) not in self._sizes:
             request = self._fields | phase | {"new_sources": None, "keep_last": None}
-            known = {"matches": self._found | self._given, "dry_run": True}
+            known = {"matches": self._kept | self._found | self._given, "dry_run": True}
             self._sizes[key] = self._post(request | known)
         return float(self._sizes[key][unit])
 
@@ -301,6 +307,8 @@ class PhasedSeries(Series):
         """In the past, it stood for those of an earlier stage's datasets that it matches."""
         if pattern in self._given:
             return list(self._given[pattern])
+        if pattern in self._kept:
+            return list(self._kept[pattern])
         if pattern not in self._found:
             names = self._post(_preview_of(pattern))["datasets"]
             names = [name for name in names if is_past and name in self._noted] or names
@@ -347,7 +355,7 @@ class PhasedSeries(Series):
         return False
 
     def _preview_as_matched(self, name: str) -> Fields:
-        return _preview_of(name) | {"matches": self._found | self._given}
+        return _preview_of(name) | {"matches": self._kept | self._found | self._given}
 
     def _all_names(self) -> Iterator[str]:
         yield from (seen := set(self.names))

@@ -18,6 +18,7 @@ from eshuf.match import (
     is_pattern,
     keys_of,
     partly_taken,
+    patterns_in,
     pinned,
     plain_match,
     require_same_records,
@@ -59,6 +60,7 @@ class Series:
         self._request = fields | {"exclude": None} if self._changes_mixture else fields
         self._excluded: dict[str, list[int]] = fields.get("exclude") or {}
         self.names: list[str] = fields["datasets"]
+        self._patterns = [*filter(is_pattern, self.names)]
         self._match: Match | None = None
         self._ids: dict[str, str] = {}
         self._digests: dict[str, str] = {}  # Of the datasets that must stay as they are.
@@ -66,20 +68,33 @@ class Series:
         self._partly_used: set[str] = set()  # Digests, from every match that it was given.
         self.inputs: list[str] = []  # Of the run's jobs, which `keep_last` counts together.
         self._takings = Takings(self._stage, fields["seed"], match)
+        self._kept = patterns_in(match or {})  # The names that those patterns must stand for.
         if match and self._is_of_earlier_stage(match):
             self.go_on_after(match)
         else:
             self._begin(match)
 
     def go_on_after(self, match: Match) -> None:
-        """Takes the match of the run's earlier stage. Its own patterns keep what they matched."""
+        """Takes the match of the run's earlier stage, whose patterns keep what they matched."""
+        self._kept = patterns_in(match)
+        for pattern, names in self._patterns_found().items():
+            if {*names} != {*self._kept.get(pattern, names)}:
+                raise RefusedError(
+                    f"{pattern} stood for other datasets in the checkpoint, which is of other "
+                    "arguments. Give the earlier arguments, or name the datasets. If you mean to "
+                    "take what it matches now, give `match={}`"
+                )
         self._takings = Takings(self._stage, self._request["seed"], match)
         noted, own = match.get("noted", {}) | match.get("digests", {}), self._digests
         self._recall({"noted": noted, "partly_used": match.get("partly_used", ())})
-        self._digests = own | self._digests
+        matched = {name for each in self.names for name in self._kept.get(each, ())}
+        self._digests = own | self._digests | {name: noted[name] for name in matched & noted.keys()}
         if not self._match:
             self._begin(None)
         self._check_continued()
+
+    def _patterns_found(self) -> dict[str, list[str]]:
+        return patterns_in((self._match or {}) | {"asked": self._patterns})
 
     @property
     def _stage(self) -> str:
@@ -88,13 +103,14 @@ class Series:
 
     def _is_of_earlier_stage(self, match: Match) -> bool:
         """A bookmark also gives its match to a run's next stage, which has other datasets or
-        amounts. One that asks for the match's own epoch by the same pattern is a mistake."""
+        amounts. One that asks for the match's own epoch by the same pattern is a mistake. Matches
+        of earlier releases do not say what their patterns were, so those could not be kept."""
         if self._fits(match):
             return False
-        if is_of_names(match) or match.get("epoch", self._first) != self._first:
+        if is_of_names(match) or ("asked" in match and match["epoch"] != self._first):
             return True
         matched = [*map(_without_team, match.get("digests") or match["fields"]["datasets"])]
-        patterns = map(_without_team, filter(is_pattern, self.names))
+        patterns = map(_without_team, self._patterns)
         return not any(fnmatch.filter(matched, pattern) for pattern in patterns)
 
     def _check_continued(self) -> None:
@@ -151,6 +167,7 @@ class Series:
         """Takes a checkpoint's match after all, at the epoch with this number."""
         self._first, self.given = number, match
         self._takings = Takings(self._stage, self._request["seed"], match)
+        self._kept = patterns_in(match)
         self.pin(match)
 
     def pin(self, match: Match) -> None:
@@ -165,14 +182,20 @@ class Series:
             return None, False
         preview = self._note_datasets(number)
         known = (self._noted | self._digests).items()
+        own = match["patterns"] if self._changes_mixture else self._patterns
         return match | {
             "epoch": number,
-            "taken": self._takings.add(number, preview),
+            "asked": self._patterns,
+            "earlier_patterns": {each: self._kept[each] for each in self._kept if each not in own},
+            "taken": self._takings.add(number, preview, are_new=self._has_new_sources(number)),
             "noted": {
                 name: digest for name, digest in known if name not in match.get("digests", {})
             },
             "partly_used": sorted(self._partly_used.union(match.get("partly_used", ()))),
         }, is_new
+
+    def _has_new_sources(self, number: int) -> bool:
+        return bool(self._request.get("new_sources"))
 
     def growth(self, number: int, later: int, unit: str) -> float:
         """As `Epoch.growth`, from the epoch with the first number."""
@@ -183,7 +206,8 @@ class Series:
 
     def _preview_first(self, fields: Fields) -> Fields:
         """Only a run's first epoch is refused if its exclusions upset its weights."""
-        return self._post_checked(fields if self._begins_run else fields | {"exclude": None})
+        later = {"exclude": None, "matches": self._kept}
+        return self._post_checked(fields if self._begins_run else fields | later)
 
     def _preview(self, number: int) -> Fields:
         return self._post_checked(
@@ -221,7 +245,7 @@ class Series:
         return self._fields
 
     def _post_checked(self, fields: Fields) -> Fields:
-        answer = self._post(fields)
+        answer = self._post(fields | {"new_sources": None})  # The cluster takes it with `after`.
         for name, found in zip(answer["datasets"], answer.get("dataset_ids", []), strict=False):
             if self._ids.setdefault(name, found) != found:
                 raise RefusedError(

@@ -37,29 +37,49 @@ class Takings:
         self._taken = {name: _Taking(*each) for name, each in saved.get("taken", {}).items()}
         self._digests: dict[str, str] = saved.get("noted", {}) | saved.get("digests", {})
 
-    def add(self, number: int, preview: Fields) -> dict[str, list[Any]]:
+    def add(self, number: int, preview: Fields, *, are_new: bool) -> dict[str, list[Any]]:
         """Notes the epoch of this dry run, and returns what a match saves. Raises RefusedError if
-        it would repeat an earlier stage's records, or hold others out."""
+        it would repeat an earlier stage's records, or hold others out. `are_new` is the user's word
+        that its unknown datasets are no changed copies."""
         digests = {} if preview.get("only_holdout") else digests_in(preview)
         holdout = (
             "holdout={holdout} by {holdout_by}".format(**preview) if "holdout" in preview else ""
         )
         by_digest = {self._digests.get(name): name for name in self._taken}
-        taken = dict(self._taken)
+        taken, left_out, unknown = dict(self._taken), dict(self._taken), []
         for (name, digest), source in zip(digests.items(), preview["sources"], strict=False):
             start, end = source["start"], round(source["start"] + source["repeat"], _DECIMALS)
             now = _Taking(self._stage, self._seed, number, holdout, start, end, _arc(start, end))
-            for known in sorted(
-                self._taken.keys() & {by_digest.get(digest), *spellings(name, preview)}
-            ):
+            earlier = self._taken.keys() & {by_digest.get(digest), *spellings(name, preview)}
+            if not earlier:
+                unknown.append(name)
+            for known in sorted(earlier):
+                left_out.pop(known, None)
                 taken.pop(known, None)
                 _require_same_holdout(name, last := self._taken[known], now)
                 if self._digests.get(known) == digest and last.seed == now.seed:
                     now = _after(name, last, now)
             if now.holdout or now.ahead:
                 taken[name] = now
+        if holdout and unknown and not are_new:
+            self._refuse_disguised(number, left_out, unknown)
         self._taken, self._digests = taken, self._digests | digests
         return {name: [*each] for name, each in taken.items()}
+
+    def _refuse_disguised(self, number: int, left_out: dict[str, _Taking], new: list[str]) -> None:
+        """A changed copy has the held-out records in other places. A run with `mixture` checks the
+        datasets of its own stage sooner."""
+        missing = [
+            name
+            for name, last in left_out.items()
+            if last.holdout.endswith(" by position") and last.stage != self._stage
+        ]
+        if missing:
+            raise RefusedError(
+                f"epoch {number} leaves out {', '.join(missing)[:500]}, of which records are held "
+                "out by position. Those would come if a changed copy is among its new datasets: "
+                f"{', '.join(new)[:500]}. If they are other data, give `new_sources=True`"
+            )
 
 
 def _require_same_holdout(name: str, last: _Taking, now: _Taking) -> None:
