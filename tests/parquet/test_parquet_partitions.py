@@ -81,6 +81,15 @@ def test_a_column_that_was_dropped_is_no_partition(eshuf, tmp_path, paths):
     assert len(shuffled_rows(eshuf, tmp_path, *tmp_path.iterdir())) == 24
 
 
+def test_a_part_may_be_a_hive_partition_but_no_bare_one(cluster, name, tmp_path):
+    for flavor in None, "hive":
+        options = {"partitioning": ["label"], "partitioning_flavor": flavor}
+        ds.write_dataset(by_pandas(), tmp_path / (flavor or "bare"), format="parquet", **options)
+    add = "dataset", "add", name, "--part=0/2"
+    assert "the column `label`" in cluster.fail(*add, tmp_path / "bare/pos")
+    cluster.run(*add, tmp_path / "hive/label=pos")
+
+
 def test_a_partition_may_begin_with_an_underscore(eshuf, tmp_path):
     table = pa.table(COLUMNS).rename_columns(["text", "_source"])
     pq.write_to_dataset(table, tmp_path / "table", partition_cols=["_source"])

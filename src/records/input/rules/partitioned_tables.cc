@@ -16,6 +16,7 @@
 #include "records/format/text/csv_header.h"
 #include "records/format/text/quoting.h"
 #include "records/format/text/text_records.h"
+#include "records/input/parquet_library.h"
 #include "records/input/partitions.h"
 #include "records/input/rules/checks.h"
 #include "records/input/source.h"
@@ -25,6 +26,7 @@ namespace eshuf {
 namespace {
 
 constexpr size_t kSampleBytes = kMiB;
+constexpr std::string_view kDigits = "0123456789";
 
 bool IsTextTable(const pb::Format& format) {
   return format.extension() == "jsonl" || format.extension() == "csv" ||
@@ -186,9 +188,16 @@ void RefuseLostColumns(const Evidence& evidence, size_t values_min) {
   }
 }
 
-bool HasDigit(std::string_view name) {
-  return name.find_first_of("0123456789") != std::string::npos;
+BrokenRule LostToBarePartitions(std::string_view path, const FooterFindings& footer,
+                                std::string_view examples) {
+  return BrokenRule(
+      "{}: its metadata lists the column `{}`, which seems to be only in the names of partitions, "
+      "such as {}, so the shuffled records would lose it. Write the table with "
+      "partitioning_flavor=\"hive\", or without partitions",
+      path, footer.absent_column, examples);
 }
+
+bool HasDigit(std::string_view name) { return name.find_first_of(kDigits) != std::string::npos; }
 
 // The folder's path, less the parts such as `day=1/`.
 std::string WithoutPartitions(std::string_view folder) {
@@ -197,6 +206,26 @@ std::string WithoutPartitions(std::string_view folder) {
     if (!PartitionOf(folder)) path.insert(0, folder.substr(FolderOf(folder).size()));
   }
   return path.empty() ? "./" : path;
+}
+
+// Arrow numbers the files of each partition from 0, without padding.
+bool IsFirstOfPartition(std::string_view path) {
+  const std::string_view name = LastComponent(path);
+  const size_t last = name.find_last_of(kDigits);
+  return last != std::string::npos && name[last] == '0' &&
+         (last == 0 || !HasDigit(name.substr(last - 1, 1)));
+}
+
+void RefuseBarePartition(const pb::InputFile& file, const pb::ParquetField& row) {
+  if (!IsFirstOfPartition(file.path())) return;
+  std::vector<std::string> folder_keys;
+  for (const pb::ParquetField& column : row.children()) {
+    if (FindPartition(file.path(), column.name())) folder_keys.push_back(column.name());
+  }
+  FooterFindings footer;
+  ReadParquetSchema(file, folder_keys, {}, &footer);
+  if (!footer.absent_column.empty())
+    throw LostToBarePartitions(file.path(), footer, "the one of this part");
 }
 
 }  // namespace
@@ -247,6 +276,9 @@ void CheckPartitionsOfText(const Evidence& evidence) {
 // A part cannot tell which values the other parts have.
 void CheckPartitionsOfPart(const Evidence& evidence) {
   RefuseLostColumns(evidence, /*values_min=*/1);
+  const Inputs& inputs = *evidence.inputs;
+  if (!IsParquet(inputs.format) || !evidence.columns.empty()) return;
+  RefuseBarePartition(inputs.files.front(), ParseParquetHeader(inputs.format.header()).row());
 }
 
 // A folder such as `day=1` above a table is a partition after all if another `day=` lies beside it,
@@ -294,11 +326,7 @@ void CheckBarePartitions(const Evidence& evidence) {
       const std::string& first =
           first_values.try_emplace({footer.absent_column, ending}, value).first->second;
       if (first == value) return;
-      throw BrokenRule(
-          "{}: its metadata lists the column `{}`, which seems to be only in the names of "
-          "partitions, such as {} and {}, so the shuffled records would lose it. Write the table "
-          "with partitioning_flavor=\"hive\", or without partitions",
-          path, footer.absent_column, first, value);
+      throw LostToBarePartitions(path, footer, fmt::format("{} and {}", first, value));
     };
     const std::string_view folder = FolderOf(path);
     const std::string_view name = LastComponent(path);
