@@ -711,6 +711,8 @@
 | [A Python run removed the epochs of other runs](runs/run-removes-another-runs-epoch.md) | loss | 0.5.0 |
 | [Unnamed runs removed each other's epochs](runs/unnamed-runs-remove-each-other.md) | loss | 0.6.0 |
 | [A run forgot the gaps in a pass](runs/a-gap-in-a-pass-is-forgotten.md) | wrong answer | 0.6.0 |
+| [A later stage on a changed copy trained on the holdout](runs/a-later-stage-on-a-changed-copy.md) | wrong answer | 0.6.0 |
+| [A pattern picked up new datasets although the match was given](runs/a-pattern-matches-anew-in-a-later-stage.md) | wrong answer | 0.6.0 |
 | [A run trained on the rest of a document that it had just excluded](runs/carry-of-an-excluded-document.md) | wrong answer | 0.5.0 |
 | [A copy of a dataset passed for a new source, and its excluded records came back](runs/copy-of-a-dataset-is-a-new-source.md) | wrong answer | 0.5.0 |
 | [Dask's row numbers made a holdout by content go by position](runs/dask-index-in-holdout.md) | wrong answer | 0.5.0 |

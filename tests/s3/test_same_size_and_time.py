@@ -6,6 +6,7 @@ import subprocess
 import threading
 
 import pytest
+from cluster_shuffles import stop_after_some_shards
 from last_copies import empty, shuffle_and_check
 from namespaced import ClusterInNamespace, namespace
 from s3_server import KEYS, hold
@@ -82,21 +83,40 @@ def image_of(folder, records):
     return image
 
 
-def test_images_with_other_records_are_not_taken_for_one(tmp_path):
+@pytest.fixture
+def images(tmp_path):
+    """Two ways to run a command. For the second, the folder `mounted/data` has other records."""
     (mounted := tmp_path / "mounted").mkdir()
     mine, theirs = (
         f"mount -o loop,ro {image_of(tmp_path / name, records)} {mounted}"
         for name, records in [("mine", RECORDS), ("theirs", OTHERS)]
     )
     with namespace("mount", mine) as here, namespace("mount", theirs) as there:
-        cluster = ClusterInNamespace(tmp_path / "cluster", there, workers=1, coordinators=1)
-        try:
-            cluster.up()
-            cluster.enter, out = here, tmp_path / "out"
-            cluster.run("shuffle", mounted / "data", "-o", out, "--seed=1", "--cluster")
-        finally:
-            cluster.down()
+        yield here, there
+
+
+def test_images_with_other_records_are_not_taken_for_one(images, tmp_path):
+    here, there = images
+    cluster = ClusterInNamespace(tmp_path / "cluster", there, workers=1, coordinators=1)
+    try:
+        cluster.up()
+        cluster.enter, out = here, tmp_path / "out"
+        cluster.run("shuffle", tmp_path / "mounted/data", "-o", out, "--seed=1", "--cluster")
+    finally:
+        cluster.down()
     assert_output(out, RECORDS, 1)
+
+
+def test_a_stopped_shuffle_goes_on_only_with_its_own_image(
+    s3_cluster, proxy, bucket, images, tmp_path
+):
+    here, there = images
+    out = "-o", bucket.url("out"), "--shards=8"
+    shuffle = "shuffle", tmp_path / "mounted/data", *out, "--seed=1", "--cluster"
+    stop_after_some_shards(s3_cluster, proxy, bucket, shuffle, under=here)
+    assert "other inputs" in s3_cluster.fail(*shuffle, under=there)
+    s3_cluster.run(*shuffle, under=here)
+    assert_output(bucket.download("out/", tmp_path / "out"), RECORDS, 1, shard_count=8)
 
 
 @pytest.mark.parametrize("flag", ["--cache", "--in-place"])

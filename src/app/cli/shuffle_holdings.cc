@@ -9,6 +9,7 @@
 #include "cluster/client/load/sources.h"
 #include "cluster/protocol/leases.h"
 #include "records/files/in_parallel.h"
+#include "records/input/unit_stamp.h"
 #include "records/s3/location.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
@@ -34,6 +35,8 @@ std::string Identity(pb::InputFile file) {
   if (!IsS3Url(file.path())) {
     file.set_path(LastingPath(file.path()));
     if (stat(file.path().c_str(), &status) != 0) throw SystemError(errno, file.path());
+    static const std::string kThisRun = SecureRandomBytes(16);
+    if (!HasRealChangeTime(file.path(), status)) index += kThisRun;
   }
   return Sha256(fmt::format("{}.{} {}", status.st_ctim.tv_sec, status.st_ctim.tv_nsec,
                             file.SerializeAsString())) +

@@ -17,7 +17,7 @@
 namespace eshuf {
 
 // This changes with any file's size or version, and with the way in which it is read. A pipe has a
-// new one each time.
+// new one each time, and a file without a real change time in each process.
 std::string IdentityOf(const Inputs& inputs);
 
 // For the runs that write one output, or the dry runs that read the same inputs.

@@ -20,8 +20,19 @@ namespace {
 
 constexpr decltype(statfs::f_type) kLustreMagic = 0x0BD00BD0;
 
-// No tool sets a change time. But an image or a mounted bucket makes one up: in whole seconds, or
-// as a copy of the modification time. Lustre keeps real ones in whole seconds.
+// Throws if only the file's bytes could tell it from another.
+std::string FactsOf(const std::string& path) {
+  const std::optional<struct stat> status = posix::Status(path);
+  if (!status || !HasRealChangeTime(path, *status)) {
+    throw Error(ErrorKind::kNotFound, "{}: no change time", path);
+  }
+  return fmt::format("{}.{} {} ", status->st_ctim.tv_sec, status->st_ctim.tv_nsec, status->st_ino);
+}
+
+}  // namespace
+
+// A made-up one is in whole seconds, or a copy of the modification time. Lustre keeps real ones in
+// whole seconds.
 bool HasRealChangeTime(const std::string& path, const struct stat& status) {
   const timespec changed = status.st_ctim;
   const bool is_whole = changed.tv_nsec == 0;
@@ -33,17 +44,6 @@ bool HasRealChangeTime(const std::string& path, const struct stat& status) {
   if (is_whole) return mount.f_type == kLustreMagic;
   return mount.f_type != FUSE_SUPER_MAGIC && mount.f_type != EROFS_SUPER_MAGIC_V1;
 }
-
-// Throws if only the file's bytes could tell it from another.
-std::string FactsOf(const std::string& path) {
-  const std::optional<struct stat> status = posix::Status(path);
-  if (!status || !HasRealChangeTime(path, *status)) {
-    throw Error(ErrorKind::kNotFound, "{}: no change time", path);
-  }
-  return fmt::format("{}.{} {} ", status->st_ctim.tv_sec, status->st_ctim.tv_nsec, status->st_ino);
-}
-
-}  // namespace
 
 uint64_t StampOf(pb::InputUnit unit) {
   std::string facts;
