@@ -141,9 +141,10 @@ def test_bits_flipped_on_disk(cluster, tmp_path):
         trial.recorder.note_flipped_bits(paths)
         for path in paths:
             with contextlib.suppress(FileNotFoundError), open(path, "r+b") as file:  # noqa: PTH123
-                at = draw.randrange(os.fstat(file.fileno()).st_size)
-                flipped = os.pread(file.fileno(), 1, at)[0] ^ (1 << draw.randrange(8))
-                os.pwrite(file.fileno(), bytes([flipped]), at)
+                # A file that is being written or freed may have no such byte.
+                at = draw.randrange(max(os.fstat(file.fileno()).st_size, 1))
+                for byte in os.pread(file.fileno(), 1, at):
+                    os.pwrite(file.fileno(), bytes([byte ^ (1 << draw.randrange(8))]), at)
         trial.go_on()
         return sum(w["blobs_damaged"] for w in admin.http("GET", "/v1/workers").json()["workers"])
 

@@ -1,12 +1,14 @@
 """The folder of `eshuf shuffle` appears whole or not at all."""
 
+import os
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
 import made_up
-from harness import assert_output, wait_until, write_records
+from harness import assert_output, write_records
 
 IN_OWN_NAMESPACE = ["unshare", "--map-root-user", "--mount"]
 
@@ -21,26 +23,27 @@ def path(records, tmp_path_factory):
     return write_records(tmp_path_factory.mktemp("input") / "records.txt", records)
 
 
-def freeze_while_writing(process, parent):
-    """Lets the process run a moment at a time, until one of its 500 shards has been begun."""
-
-    def step():
-        process.send_signal(signal.SIGCONT)
-        with pytest.raises(subprocess.TimeoutExpired):
-            process.wait(0.001)
-        process.send_signal(signal.SIGSTOP)
-        return any(parent.rglob("*shard-*"))
-
-    wait_until(step, "a shard is begun")
-    assert not (parent / "out").exists()
+@pytest.fixture(scope="module")
+def stops_at_a_shard(tmp_path_factory):
+    """What a command runs `under`, so that it stops itself once it has written a shard."""
+    library = tmp_path_factory.mktemp("library") / "stop_at_a_shard.so"
+    source = Path(__file__).with_name("stop_at_a_shard.c")
+    subprocess.run(["clang-19", "-shared", "-fPIC", source, "-o", library], check=True)
+    return ["env", f"LD_PRELOAD={library}"]
 
 
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
-def test_an_interrupted_shuffle_leaves_no_output(eshuf, records, path, tmp_path, number):
+def test_an_interrupted_shuffle_leaves_no_output(
+    eshuf, records, path, stops_at_a_shard, tmp_path, number
+):
     command = ["shuffle", path, "-o", tmp_path / "out", "--seed", "42", "--shards", 500]
-    with eshuf.start(*command, "--memory", "32MB", "--threads", 1) as process:
+    with eshuf.start(
+        *command, "--memory", "32MB", "--threads", 1, under=stops_at_a_shard
+    ) as process:
         try:
-            freeze_while_writing(process, tmp_path)
+            assert os.WIFSTOPPED(os.waitpid(process.pid, os.WUNTRACED)[1])
+            assert any(tmp_path.rglob("*shard-*"))
+            assert not (tmp_path / "out").exists()
             process.send_signal(number)
         finally:
             process.send_signal(signal.SIGCONT)

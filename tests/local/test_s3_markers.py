@@ -75,3 +75,8 @@ def test_an_empty_object_that_marks_nothing_is_a_file(shuffle):
 def test_a_glob_counts_what_a_hidden_folder_holds(shuffle):
     result = shuffle("web/*/part.jsonl", DATA | {"web/_day3/part.jsonl": b"{}\n"})
     assert (result["records"], result["files_left_out"]) == (2, 1)
+
+
+def test_a_partition_whose_name_looks_hidden_is_not_left_out(shuffle):
+    with pytest.raises(AssertionError, match="partitioned by `_day`"):
+        shuffle("web/*/part.jsonl", DATA | {"web/_day=3/part.jsonl": b"{}\n"})

@@ -188,10 +188,10 @@ def test_a_download_lasts_only_while_a_coordinator_confirms_it(start_cluster, en
             coordinator.pause()
     else:
         team.run("rm", job)
-    established = (
-        ports + "01"
-    )  # The reader stalls, so only the worker's end of the socket can tell.
-    wait_until(lambda: established not in Path("/proc/net/tcp").read_text(), "the worker hangs up")
+    # The reader stalls, so only the worker's end of the socket can tell. A line's absence could
+    # not, since the table skips lines while other sockets come and go.
+    closing = ports + "04"  # FIN_WAIT1
+    wait_until(lambda: closing in Path("/proc/net/tcp").read_text(), "the worker hangs up")
     with pytest.raises(http.client.IncompleteRead):
         download.read()
 

@@ -5,6 +5,7 @@ import http.client
 import http.server
 import json
 import os
+import random
 import socket
 import subprocess
 import threading
@@ -398,9 +399,9 @@ def test_a_load_that_reports_too_little_is_stopped_at_the_quota(
 
     def records():
         compressible = quota == "1MB"
-        return (
-            os.urandom(50_000).hex().encode() if compressible else b"x" * 1000 + os.urandom(499_000)
-        )
+        if compressible:
+            return random.randbytes(50_000).hex().encode()
+        return b"x" * 1000 + random.randbytes(499_000)
 
     def on_answer(path, status):
         if path == "/v1/uploads" and (status == 429 or block_bytes(cluster) > held):
@@ -423,7 +424,7 @@ def test_a_cache_that_reports_too_little_is_counted_with_its_one_copy(start_clus
     cluster = start_cluster(workers=3, coordinators=1)
     flags = "--max-stored=10MB", "--root", tmp_path
     team = Team(cluster, "a", cluster.json("team", "add", "a", *flags)["token"])
-    source = write_records(tmp_path / "a.bin", [os.urandom(20_000_000)])
+    source = write_records(tmp_path / "a.bin", [random.randbytes(20_000_000)])
     refused = []
 
     def on_answer(path, status):
@@ -445,7 +446,7 @@ def test_copies_that_replace_those_of_a_paused_worker_are_not_charged(start_clus
     with team.start(
         "dataset", "add", "d", "-", "--format=fixed:100", stdin=subprocess.PIPE
     ) as load:
-        load.stdin.write(os.urandom(40_000_000))
+        load.stdin.write(random.randbytes(40_000_000))
         load.stdin.flush()
         wait_until(lambda: block_bytes(cluster) > 20e6, "the worker has its share")
         cluster.workers[0].pause()
