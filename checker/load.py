@@ -42,6 +42,7 @@ class Shape:
     sources: Storage | None = None  # If there is one, all datasets are caches of files there.
     ranks: int = 0  # With which each team also trains, on files in `storage`.
     unheld: bool = False  # Whether the first team also has work that the gate does not hold back.
+    loads_wait: bool = False  # Whether the faults leave too few machines for any load to end.
 
 
 @dataclass
@@ -296,6 +297,8 @@ def running(admin: Client, recorder: Recorder, shape: Shape) -> Iterator[list[Te
             stop.set()
             admin.gate.open()
         wait(loops)
+        if shape.loads_wait:  # They have used up the patience, and would leave the rest one try.
+            patience.allow(shape.patience_seconds)
         if counts_copies := administrator.wait_for_healing() and admin.nodes:
             administrator.begin_census("healing")
         list(pool.map(Team.finish, teams))

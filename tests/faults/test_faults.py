@@ -116,7 +116,7 @@ def test_workers_back_with_an_empty_and_an_old_disk(cluster, tmp_path):
 def test_two_machines_lost_at_once(start_cluster, tmp_path, drained):
     """Undrained, it can take minutes: each load that is under way waits two for a third machine."""
     cluster = start_cluster(workers=4)
-    with under_load(admin_of(cluster), tmp_path) as trial:
+    with under_load(admin_of(cluster), tmp_path, replace(SHAPE, loads_wait=not drained)) as trial:
         trial.go_on(commits=15)
         trial.strike("two machines lost")
         for worker in cluster.workers[:2]:
