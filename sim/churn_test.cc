@@ -1,6 +1,7 @@
 // Machines keep coming and going. `churn_sweep` tries many more rates.
 #include "sim/churn.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
@@ -10,6 +11,7 @@
 #include <iterator>
 #include <nlohmann/json.hpp>
 #include <string>
+#include <utility>
 
 #include "runtime/base/bytes.h"
 #include "sim/beds.h"
@@ -172,10 +174,31 @@ TEST(Churn, LastCopiesTakeTheirHoldersLinkFromALargeJob) {
   }
 }
 
+// Runs until it is cancelled. A job may wait for a restart, but not for the healer's copies.
+Task<> ExpectNoPause(Cluster& cluster, ApiClient& api) {
+  nlohmann::json seen;
+  Instant moved = cluster.world.now();
+  while (true) {
+    co_await cluster.client.Sleep(500ms);
+    nlohmann::json progress;
+    const nlohmann::json listed = co_await api.Get("/v1/jobs");
+    for (const nlohmann::json& job : listed.at("jobs")) {
+      if (job.at("state") == "committed") continue;
+      const std::string path = "/v1/jobs/" + job.at("job").get<std::string>();
+      const nlohmann::json status = co_await api.Get(path);
+      EXPECT_THAT(status.value("waiting_for", ""), testing::Not(testing::HasSubstr("healer")));
+      progress[path] = status.value("progress", 0.0);
+    }
+    if (std::exchange(seen, progress) != progress) moved = cluster.world.now();
+    EXPECT_LT(Seconds(cluster.world.now() - moved), Seconds(kRestartMax / 4));
+  }
+}
+
 Task<> RestartEachAndLoseOne(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 24'000'000, 200);
   TaskGroup jobs(cluster.client);
   jobs.Spawn(ShuffleForEver(api, "a"));
+  jobs.Spawn(ExpectNoPause(cluster, api));
   for (size_t machine = 0; machine < 4; ++machine) {
     WorkerOn(cluster, machine).Halt(/*power_lost=*/false);
     co_await cluster.client.Sleep(5s);

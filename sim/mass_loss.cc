@@ -164,10 +164,11 @@ class MassLoss {
       co_await cluster_.client.Sleep(100ms);
       status = co_await api_.Get("/v1/jobs/" + job);
     }
-    // Once machines are lost one after another, a job guards its finished segments by copies.
+    // Once machines are lost one after another, a job guards each finished segment by one copy.
     const bool losses_recur = !losses_.empty() && losses_.back() - losses_.front() > kDeadAfter / 2;
-    if (!losses_recur &&
-        status.at("bytes_moved").at("copied") > (status.at("bytes") <= kMiB ? 2 * kMiB : 0)) {
+    const json& moved = status.at("bytes_moved");
+    const uint64_t guards = losses_recur ? moved.at("exchanged").get<uint64_t>() : 0;
+    if (moved.at("copied") > (status.at("bytes") <= kMiB ? 2 * kMiB : guards)) {
       world_->Fail("job {} has made copies before its commit", job);
     }
     const ExpectedEpoch expected({&records_, 1}, plan);
