@@ -525,7 +525,9 @@ def test_the_first_load_after_a_restore_into_used_metadata_is_answered(start_clu
     add(cluster, tmp_path, "web")
     cluster.run("backup", tmp_path / "backup")
     cluster.run("dataset", "rm", "web")
-    within(5, lambda: cluster.attempt("restore", tmp_path / "backup").returncode == 0)
+    wait_until(
+        lambda: cluster.attempt("restore", tmp_path / "backup").returncode == 0, "it restores"
+    )
     load = cluster.attempt("dataset", "add", "other", tmp_path / "web.txt")
     assert load.returncode == 0, load.stderr
     assert "no answer" not in load.stderr

@@ -276,7 +276,7 @@ def test_workers_that_start_after_a_restore_stay_undrained(start_cluster, tmp_pa
     for worker in cluster.workers:
         worker.resume()
     wait_until(lambda: len(cluster.json("workers")["workers"]) == 2, "both are listed")
-    assert within(10, lambda: drained(cluster) == [])
+    wait_until(lambda: drained(cluster) == [], "the undrain is repeated")
 
 
 def test_a_late_undrain_ends_no_drain_that_was_given_since_the_restore(start_cluster, tmp_path):

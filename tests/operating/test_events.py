@@ -2,8 +2,6 @@
 
 import json
 
-from open_bugs import within
-
 from harness import Team, add_team, wait_until
 
 
@@ -112,4 +110,4 @@ def test_refusals_are_still_recorded_after_a_refused_token_is_revoked(start_clus
         assert team.request("GET", "/v1/backup").status == 403
         cluster.run("team", "revoke", "a", team.token)
     assert other.request("GET", "/v1/backup").status == 403
-    assert within(12, lambda: "b" in teams_in_trail())
+    wait_until(lambda: "b" in teams_in_trail(), "the last refusal is recorded")

@@ -12,7 +12,6 @@ from pathlib import Path
 
 import pytest
 from nodes import etcd_request
-from open_bugs import within
 from restoring import lose_metadata
 
 from harness import ROOT, Team, wait_until
@@ -311,5 +310,5 @@ def test_a_coordinator_is_not_ready_while_etcd_is_full(start_cluster):
     set_etcd_quota(cluster, "3MB")
     member, numbers = cluster.etcd[0], itertools.count()
     wait_until(fill, "etcd is full for good")
-    assert within(5, lambda: cluster.request("GET", "/readyz").status != 200)
+    wait_until(lambda: cluster.request("GET", "/readyz").status != 200, "it is not ready")
     assert cluster.request("GET", "/readyz?for_restore=1").status == 200

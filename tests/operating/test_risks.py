@@ -162,7 +162,7 @@ def test_a_later_part_is_an_orphan_after_a_rollback(start_cluster, tmp_path):
         shutil.rmtree(disk)
         (tmp_path / disk.name).rename(disk)
     cluster.up()
-    assert within(10, lambda: has_orphans(cluster))
+    wait_until(lambda: has_orphans(cluster), "the part is an orphan")
 
 
 def test_a_part_that_is_refused_after_a_restore_is_no_orphan(start_cluster, tmp_path):
@@ -241,5 +241,5 @@ def test_a_load_that_seems_to_run_after_a_rollback_hides_no_part(start_cluster, 
         shutil.rmtree(disk)
         (tmp_path / disk.name).rename(disk)
     cluster.up()
-    assert within(10, lambda: has_orphans(cluster))
+    wait_until(lambda: has_orphans(cluster), "the part is an orphan")
     wait_until(lambda: "the metadata does not know" in probe(cluster), "the probe says why")
