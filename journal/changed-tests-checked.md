@@ -139,3 +139,37 @@ A developer (a model) who did not write the change read it. The case `folder wit
 - As changed, it would have passed if every carry of such a folder were refused, or if a sound one were dropped in silence. It now also requires the error for a sound carry, and the right tokens if the carry's source has no exclusions.
 
 The test of globs that 8f0a841 moved out of `tests/open/` is stricter: it has a glob through a link, and requires that unchanged records still pass.
+
+## From 1cf1e45f to 0136888d
+
+A reviewer (a model) who wrote none of them read these changes, and ran some earlier forms.
+
+| test | what was lost | now |
+|---|---|---|
+| The simulator's mass losses (114ad1b6) | After losses at two different times, a job might make any number of copies before its commit. | It may make one of each segment, as the product's rule says. 300 seeds pass. |
+| `Churn.RestartsAndOneLossPauseNoJob` (fcfc67b2) | The count of pauses went with the pauses. Two jobs in two minutes would have hidden a pause of one. | No job may name the healer as its wait, or stand still for 15 s. The longest standstill is 7 s. |
+| `test_a_glob_counts_what_a_hidden_folder_holds` (c9b3ca2f) | Its folder `_day=3`, which is now a partition. The check is the same. | A new test requires that such a folder is not left out in silence. |
+| `Churn.LossesBesideAJobTakeNoBlockAtTwiceTheCapacity` (c801d91a) | The expected failure had 40 seeds, and forbade even the risk of a loss. The test has two, and forbids losses. | None of the 40 loses a block, but two run the risk. That is [an open bug](bugs/healing/worst-losses-beside-a-job.md). |
+
+Two other churn tests have fewer seeds than the expected failures that they replaced. Those only searched for a seed that fails. All of the earlier seeds were run once, and lose no block:
+40 of `ALossEveryFiveSecondsLosesNothing`, and six of `NoticesBesideAJobLoseNothingWhileTheyTakeThreeFifthsOfTheLinks`.
+
+The earlier form was wrong:
+
+- `test_other_amounts_are_refused_with_the_way_on` (f5aafb0c) required a refusal of 0.6 after two epochs of 0.1. That takes the part from 0.2 to 0.8, which no epoch has had, and another test now requires that it goes on.
+  With 0.55, the part from 0.1 to 0.2 comes again.
+- Two tests of `FullDisks` (441812c0) have their earlier ratios at four times the size. At the earlier size, up to 3 of 20 seeds of each do not end. In the one that was looked at, the last job says that a rebuild
+  after the promised losses would lack 25 kB. That wait is the documented rule. Both pass at twice the size too.
+
+As strict as before:
+
+- `catalog_test` (441812c0) counts three reads where it counted two, since a part now reads its load's record. The count is still exact. The bound of 100 writes leaves out only the beginnings of the loads, which the test did not have.
+- `test_loads_at_once_leave_room_for_a_segment_on_small_disks` (f2f8e0a4) waits for the fullest disk and for a standstill, where it waited for all disks and a second. It checks the same room on all.
+- `Quota.ABurstReadsTheRecordsOnceASecondAndIsStillExact` (70b374c3) had a clock that stood still. Within one second its bound is the same, and it allows one recount for each further second.
+
+The reviewer also changed tests, which nobody has checked yet:
+
+- `test_an_interrupted_shuffle_leaves_no_output` stops the command at its first shard by a preloaded library, where it let it run in steps.
+- `test_a_download_lasts_only_while_a_coordinator_confirms_it` waits to see the closing socket, where a skipped line of the kernel's table could end the wait.
+- `test_bits_flipped_on_disk` passes over an empty file, and `test_two_machines_lost_at_once[False]` [renews its patience](bugs/tests/last-checks-get-one-try.md).
+- Six tests that were expected failures wait for their state, where 5 to 12 s only served to show that it never came.

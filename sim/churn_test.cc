@@ -92,6 +92,16 @@ TEST(OpenBug, AJobEndsWhileNoticesTakeHalfOfTheLinks) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(outcome.epochs, 0), "epochs");
 }
 
+// Expected to fail, see journal/bugs/healing/worst-losses-beside-a-job.md.
+TEST(OpenBug, LossesOfTheWorstMachineBesideAJobTakeNoBlockAtTwiceTheCapacity) {
+  double risk = 0;
+  for (uint64_t seed = 1; seed <= 40 && risk == 0; ++seed) {
+    risk = PlayChurn({.loss_gap = 3s, .victim = Victim::kWorst, .beside_jobs = true, .seed = seed})
+               .risk;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(risk, 0), "risk");
+}
+
 // Most of the notices run out.
 TEST(Churn, NoticesBesideAJobLoseNothingWhileTheyTakeThreeFifthsOfTheLinks) {
   ExpectNoLoss({.notice_gap = 10s,

@@ -92,6 +92,7 @@
 | [A woken coordinator could undo a newer epoch](healing/unfenced-deletion-and-publication.md) | loss | 0.3.0 |
 | [An unreadable sector was never healed](healing/unreadable-sector-never-healed.md) | loss | 0.3.0 |
 | [An upload of thousands of parts held up its own healing, and lost confirmed parts](healing/upload-of-many-parts-is-not-healed.md) | loss | 0.6.0 |
+| [Losses beside a job can take a block at twice the capacity](healing/worst-losses-beside-a-job.md) | loss | open |
 | [Other bytes under a blob's name counted as a copy](healing/wrong-bytes-count-as-a-copy.md) | loss | 0.3.0 |
 | [One wrong clock and one restart removed epochs that had a week to live](healing/wrong-clock-expires-epochs.md) | loss | 0.3.0 |
 | [A restart forgot a silent worker](healing/silent-worker-forgotten.md) | wrong answer | 0.3.0 |
@@ -848,6 +849,7 @@
 | [A fault test failed when its load happened to make no early read](tests/fault-test-without-an-early-read.md) | minor | 0.3.0 |
 | [A test failed when a process came back to its file](tests/fixture-made-twice.md) | minor | 0.3.0 |
 | [The test of joint positions never ran on a cluster's orders](tests/joint-positions-untested-on-cluster.md) | minor | 0.3.0 |
+| [The last checks of a trial got one try each](tests/last-checks-get-one-try.md) | minor | 0.6.0 |
 | [The simulator forbade copies that a job is meant to make](tests/mass-loss-forbids-guarded-segments.md) | minor | 0.6.0 |
 | [A simulated mass loss waited for an operator](tests/mass-loss-without-an-operator.md) | minor | 0.5.0 |
 | [The simulator no longer noticed a planted bug](tests/planted-drain-not-noticed.md) | minor | 0.3.0 |
