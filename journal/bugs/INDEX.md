@@ -389,6 +389,7 @@
 | [A piped load replaced a lost copy one round late](loads/pipe-mends-by-an-old-grant.md) | minor | 0.6.0 |
 | [A piped load kept the copies whose receipts it never got](loads/piped-load-keeps-unanswered-copies.md) | minor | 0.6.0 |
 | [A refused load waits for its idle pipe](loads/refused-load-waits-for-its-pipe.md) | minor | 0.6.0 |
+| [A refused part's blocks stay while another part loads](loads/refused-part-keeps-its-blocks.md) | minor | open |
 | [The same columns of a wider table were called different records](loads/wider-table-is-called-different.md) | minor | 0.6.0 |
 
 ## memory
