@@ -173,3 +173,9 @@ The reviewer also changed tests, which nobody has checked yet:
 - `test_a_download_lasts_only_while_a_coordinator_confirms_it` waits to see the closing socket, where a skipped line of the kernel's table could end the wait.
 - `test_bits_flipped_on_disk` passes over an empty file, and `test_two_machines_lost_at_once[False]` [renews its patience](bugs/tests/last-checks-get-one-try.md).
 - Six tests that were expected failures wait for their state, where 5 to 12 s only served to show that it never came.
+
+`test_records_stay_plain_if_they_fit` once failed, and left no log. It passed six more runs. One way to that failure was shown: if the workers are paused for 1.3 s, `/v1/capacity` gives their disks in memory
+a speed of 0, on which the command compresses the records. That is not mended.
+
+The changes from 2a627414 to fb967123 were read too. No test became weaker, except with a changed behavior: `follow` refuses three sound wrappers until its caller says that they are in step,
+and the chart's rollout is tested by its hooks, beside stand-ins.
