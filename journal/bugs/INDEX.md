@@ -353,6 +353,7 @@
 | [A file's size and time stood for its content](loads/size-and-time-stand-for-content.md) | wrong answer | 0.6.0 |
 | [A paused helper held up a load or an export of Parquet for good](loads/a-paused-helper-holds-up-its-worker.md) | failure | 0.6.0 |
 | [A store that was away for less than a minute ended a load](loads/a-store-that-is-away-ends-a-load.md) | failure | 0.4.0 |
+| [The administrator's local files are no source](loads/administrators-files-are-no-source.md) | failure | open |
 | [`shuffle --cluster` failed on some files, loaded inputs in turn, and waited without a word](loads/cluster-shuffle-loads-badly.md) | failure | 0.6.0 |
 | [A failing load ended another of its name](loads/failed-load-ends-another.md) | failure | 0.3.0 |
 | [A load or a job was refused on old news of the disks](loads/final-answers-on-old-news.md) | failure | 0.5.0 |
@@ -694,6 +695,7 @@
 | [The restore of hundreds of wide tables never ended](restores/restore-of-wide-tables-never-ends.md) | failure | 0.3.0 |
 | [A restore timed out if thousands of the backup's jobs had been removed since](restores/restore-times-out-on-removed-jobs.md) | failure | 0.3.0 |
 | [Workers refused a job from a backup](restores/restored-job-refused-by-workers.md) | failure | 0.3.0 |
+| [After a restore, a retired worker's drain waited unseen](restores/retired-workers-drain-waits-unseen.md) | failure | 0.6.0 |
 | [A root that was never withdrawn was lost over two restores](restores/root-ends-with-a-wider-one.md) | failure | 0.5.0 |
 | [`team rm` in older metadata stranded the team's newer data](restores/team-rm-strands-newer-data.md) | failure | 0.5.0 |
 | [The first load after a restore into used metadata lost 5 s](restores/first-load-after-a-restore-stalls.md) | minor | 0.6.0 |

@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 from nodes import etcd_request
 from open_bugs import within
-from restoring import lose_metadata
+from restoring import lose_metadata, lose_metadata_while_off
 
 from harness import wait_until, write_records
 
@@ -112,6 +112,24 @@ def test_a_restored_upload_without_newer_parts_is_no_orphan(start_cluster, tmp_p
     cluster.run("drain", holder.name, "--wait")  # The part gets another document.
     restore(cluster, tmp_path / "backup")
     assert cluster.json("orphans")["orphans"] == []
+    await_all_well(cluster)
+
+
+def test_health_names_a_retired_worker_that_a_restore_has_put_in_doubt(start_cluster, tmp_path):
+    """The disk that is replaced could have been the only one to know of an `undrain`."""
+    cluster = start_cluster(workers=5, coordinators=1)
+    cluster.run("dataset", "add", "d", "-", input=b"a\n")
+    *_, replaced, retired = cluster.workers
+    cluster.run("drain", retired.name, "--wait")
+    cluster.run("backup", tmp_path / "backup")
+    replaced.wipe()
+    lose_metadata_while_off(cluster, [retired])
+    retired.kill()
+    cluster.run("restore", tmp_path / "backup")
+    named = f"newer than the restored backup: {retired.name}.".encode()
+    wait_until(lambda: named in cluster.attempt("health").stdout, "health names the worker")
+    assert probe(cluster) != "ok"
+    cluster.run("orphans", "--remove")
     await_all_well(cluster)
 
 

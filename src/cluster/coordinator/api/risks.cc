@@ -1,6 +1,7 @@
 #include "cluster/coordinator/api/risks.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <map>
@@ -11,6 +12,7 @@
 
 #include "cluster/coordinator/catalog/fenced_store.h"
 #include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/heal/newer_data.h"
 #include "cluster/coordinator/restore/generations.h"
 #include "cluster/coordinator/room/keeper.h"
 #include "cluster/protocol/timing.h"
@@ -143,8 +145,26 @@ class RiskWatch::Steps {
     AddIfAny(report.dataset_copies_missing, "datasets lack copies", "copies that datasets lack");
     if (std::string lack = coordinator_->room.Lack(); !lack.empty())
       Add("too little disk space to rebuild every epoch", std::move(lack));
-    const auto waits = [](const auto& drain) { return !drain.second.waits_for.empty(); };
-    if (std::ranges::any_of(outlook_.healing->drains, waits)) Add("a drain has not ended");
+    Drains();
+  }
+
+  // Other drains end by themselves, or wait for what `health` names anyway. But nothing else tells
+  // of a worker that was retired before a restore, and is in doubt since.
+  void Drains() {
+    bool any_waits = false;
+    std::vector<std::string> in_doubt;
+    for (const auto& [id, drain] : outlook_.healing->drains) {
+      any_waits |= !drain.waits_for.empty();
+      if (drain.waits_for == kAwaitsNewerData) in_doubt.push_back(drain.name);
+    }
+    if (!any_waits) return;
+    Add("a drain has not ended",
+        in_doubt.empty()
+            ? ""
+            : fmt::format("drained workers that may hold data that is newer than the restored "
+                          "backup: {}. Start them, or restore the newest backup. If that is done, "
+                          "`eshuf orphans --remove` gives up all such data",
+                          fmt::join(in_doubt, ", ")));
   }
 
   // Other epochs can be made again, and a busy cluster always lacks some spares. But files in place

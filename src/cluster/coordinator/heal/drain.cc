@@ -19,9 +19,6 @@ constexpr const char* kRoomForCopies =
     "its data to be copied to others, which may lack the disk space beside that for rebuilds";
 constexpr const char* kRestore =
     "a restore, since workers hold data that the metadata does not know; see `eshuf orphans`";
-constexpr const char* kNewerData =
-    "it to answer, since it may hold data that is newer than the restored backup. `eshuf orphans "
-    "--remove` gives up all such data";
 
 // Of `older`, those that still write and are of a kind that is awaited.
 Writers StillAwaited(Writers older, const Writers& writers, bool loads, bool others) {
@@ -119,7 +116,7 @@ Task<> DrainWatch::Update() {
     const bool is_notice = state.revision < 0;
     state.waits_for = metadata_is_lost ? kRestore : WhyNeeded(id, is_notice, dependence, machines);
     if (state.waits_for.empty()) state.waits_for = WhyNeeded(id, is_notice, before, machines);
-    if (state.waits_for.empty() && in_doubt.contains(id)) state.waits_for = kNewerData;
+    if (state.waits_for.empty() && in_doubt.contains(id)) state.waits_for = kAwaitsNewerData;
     if (!state.waits_for.empty()) {
       ReopenForWriters(state, id, before, dependence);
       continue;

@@ -12,6 +12,11 @@
 
 namespace eshuf {
 
+// What the drain of a silent worker that is not cleared waits for.
+inline constexpr const char* kAwaitsNewerData =
+    "it to answer, since it may hold data that is newer than the restored backup. `eshuf orphans "
+    "--remove` gives up all such data";
+
 // Says that the workers with these ids hold nothing newer than the backup.
 MetaTransaction::Put ClearedEntry(const std::set<std::string>& workers);
 
