@@ -73,7 +73,7 @@ The machines' tunnels use their cores, and their hosts took 4 to 14% of their ti
 The run also showed what is still wrong:
 
 - Datasets waited 40 s beyond the grace, while epochs were repaired and the links were half idle.
-- The spares of the largest epoch trickled at 45 MB/s for two minutes, and then took the links. Meanwhile jobs under 1 GB took 30 to 90 s, and senders sent a quarter more than arrived. **The slowest 1% of those jobs took 88 s beside the faults, against 32 s before this change.**
+- The spares of the largest epoch trickled at 45 MB/s for two minutes, and then took the links. Meanwhile jobs under 1 GB took 30 to 90 s, and senders sent a quarter more than arrived. **The slowest 1% of those jobs took 88 s beside the faults, against 32 s at 1cf1e45f, with other faults.**
 - The workers' peaks rose from a median of 57 MB to 61 during the last rebuilds, and the highest was 63.5. That still grows with the rebuild.
 
 [Where the time goes](where-the-time-goes.md#thirty-teams-on-240-small-machines) has the machines' time.

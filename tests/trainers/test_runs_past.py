@@ -4,6 +4,7 @@ import json
 from collections import Counter
 
 import pytest
+from open_bugs import open_bug, the_bug
 from plain_epochs import client_of
 
 from eshuf import Batches, Bookmark, RefusedError
@@ -168,6 +169,19 @@ def test_a_holdout_by_position_is_not_lost_to_a_changed_copy(cluster, train, nam
         train(3, copy, **holdout, **plain)
     assert all(train(3, copy, **holdout, **confirmed))
     assert all(train(4, copy, **holdout, **plain))
+
+
+@open_bug("such a stage looks like fine-tuning on other data")
+def test_a_stage_without_a_holdout_is_refused_on_a_changed_copy(cluster, train, names):
+    records = b"".join(b"web %d\n" % i for i in range(-1, COUNT))
+    cluster.run("dataset", "add", copy := f"{names[0]}-v2", "-", input=records)
+    [trained] = train(1, **HOLDOUT | {"holdout_by": "position"})
+    try:
+        [later] = train(2, copy)
+    except RefusedError:
+        later = []
+    with the_bug():
+        assert {*later} <= {*trained, b"web -1\n", b"web -1"}
 
 
 @pytest.mark.parametrize("steps", [None, 3], ids=["between epochs", "within one"])
