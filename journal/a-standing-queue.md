@@ -64,3 +64,24 @@ The real healer gives a new machine 14.5 blocks in a gap, and a holder can save 
 So with these victims twice the capacity is the edge. At 1.9 times nearly every run loses blocks, and at 2.2 none of 12 did.
 On real processes and a very busy machine, with the oldest victim at twice the capacity, one run of 30 losses kept all blocks, and one lost 2 of 480 at the 24th. [The manual](../docs/copies.md#machines-that-keep-leaving) has the figures.
 Untried are smaller units than a block, which would let a last copy overtake, and resuming a copy from another holder when its source vanishes.
+
+## A second attempt at twice the capacity
+
+**Last copies take the link.** These are runs of 130 s with the worst victim. At 1.9 times the capacity the healer lost about 10 blocks a run.
+
+| at 1.9 times, four runs | blocks a run |
+|---|---|
+| three, six or ten last copies from a source, in place of four | 20, 21, 12 |
+| two or three streams for all copies | 17 to 19 |
+| no third copies beside a source's last ones | 43 |
+| destinations that even out the sum of a block's holders' bytes | 19 |
+
+Each knob by itself made things worse, and I took the healer for a local optimum. Two had to move together. More streams at the source did not help while the new machines counted as full, for the last copies then went to the oldest ones, which go next.
+With twelve last copies from a source and eight to a receiver, none of four runs lost a block even at 1.85 times. But on idle links that crowds the first last copies onto the new machines.
+So a last copy now ignores the other copies at a receiver. At 1.88 times, 2 of 8 runs then lost blocks, where all 24 did at 1.9 before. Workers of 192 MB or more sent twelve at once already.
+
+**The healer still changed hands.** At twice the capacity that gained nothing: 4 of 48 runs lost blocks, before and after. In two of those all links stood idle for 3 s.
+A rival relieved the healer without its pause if the healer heard under half of the machines. After 13 losses that is always so, since lost machines count for ten minutes. The rival must now also hear half as many again.
+
+**What is left** are the first three losses. The first waits out its grace, so the links are idle until the second. The fixed sets can then leave one machine with 13 last copies, and its link carries under 14 before the third.
+That takes one to four blocks in about one run of 30. With both changes 2 of 48 runs lost one block each, where 4 had lost 26. The ideal healer above begins at the first loss, and so loses nothing. Only giving up the grace for restarts, or more sets, would close this.

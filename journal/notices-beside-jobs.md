@@ -40,3 +40,24 @@ The healer copies for all drains at once, so I guessed that none ends before the
 and in the smaller one 39 of 116 notices ran out. It was not kept.
 
 Pausing jobs for a drain that is behind is untried. It might save the blocks, but it cannot end the job.
+
+## A second look
+
+A trace of `churn_sweep --only 2 0 0 --jobs --seconds 60` showed three things that a notice waits for:
+
+- Copies for drains keep to the fixed sets, so sources queue at a few receivers, and one large segment holds up both of its links. They made 45 copies a second where scattered ones make 75.
+- An epoch's rescued segments are listed only once none is left on a leaver alone. With a notice every 2 s that moment may never come.
+- A task that is handed on keeps running unless it is in waves, so its worker is not let go. It then leaves segments there, which need two copies each.
+
+| three seeds | drains that ended | that ran out | epochs |
+|---|---|---|---|
+| as it is | 12 | 34 | 6 |
+| copies are scattered once two machines have notice | 17 | 30 | 4 |
+| rescued segments are listed beside the copying | 8 | 35 | 5 |
+| both | 25 | 27 | 6 |
+| the listing, and a leaver's tasks are cancelled at once | 39 | 14 | 6 |
+| all three | 63 | 3 | 2 |
+| all three, but tasks get 5 s | 37 | 21 | 4 |
+
+With a notice every 5 s and `--remove-epochs`, all three took the notices that ran out from 17 to 12 in two seeds, and the epochs from 3 to none. So the drains gain mostly what the jobs lose, and none of this was kept.
+The bed is also short of links: they have twice what the dataset needs, and each epoch that is kept needs a third of them more.

@@ -65,10 +65,10 @@ TEST(Churn, LossesOfTheOldestOrTheWorstMachineTakeNoBlock) {
   }
 }
 
-// Expected to fail, see journal/a-standing-queue.md.
+// Expected to fail, see journal/a-standing-queue.md. About one seed in 30 does.
 TEST(OpenBug, LossesOfTheWorstMachineTakeNoBlockAtTwiceTheCapacity) {
   size_t lost = 0;
-  for (uint64_t seed = 1; seed <= 60 && lost == 0; ++seed) {
+  for (uint64_t seed = 1; seed <= 300 && lost == 0; ++seed) {
     lost = PlayChurn({.loss_gap = 5s, .victim = Victim::kWorst, .length = 150s, .seed = seed})
                .blocks_lost;
   }

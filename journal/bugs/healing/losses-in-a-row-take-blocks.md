@@ -13,4 +13,6 @@ Receivers were wrongly taken for slow, and jobs kept their open pulls.
 
 **Test.** `Churn.LossesOfTheOldestOrTheWorstMachineTakeNoBlock`, `Churn.LossesBesideAJobTakeNoBlockAtTwiceTheCapacity` and `Churn.NoticesBesideAJobLoseNothingWhileTheyTakeThreeFifthsOfTheLinks`.
 
-**What remains.** At exactly twice the capacity, some runs still lose blocks if the fullest machine goes each time. `OpenBug.LossesOfTheWorstMachineTakeNoBlockAtTwiceTheCapacity` is expected to fail.
+Later, last copies got more streams than the others, and a rival no longer relieves the healer at once when half of the machines have lately been lost. [The same page](../../a-standing-queue.md#a-second-attempt-at-twice-the-capacity) has both.
+
+**What remains.** At exactly twice the capacity, a few runs still lose blocks at the third loss if the fullest machine goes each time. `OpenBug.LossesOfTheWorstMachineTakeNoBlockAtTwiceTheCapacity` is expected to fail.

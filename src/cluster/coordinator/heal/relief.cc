@@ -49,7 +49,10 @@ Task<> RelieveHealer(Host& host, MetaStore& meta, const Membership& membership) 
   const uint64_t heard = ParseWholeNumber(offer->value).value_or(0);
   // A new healer must look at everything, which a worker that has just come or gone is not worth.
   // While machines come and go, each coordinator is often a moment ahead of the others.
-  const Instant until = host.Now() + (2 * heard >= membership.Machines() ? kClaimPause : 0s);
+  // After many losses all of them hear under half, so that alone does not show a cut.
+  const bool is_cut_off =
+      2 * heard < membership.Machines() && 3 * heard <= 2 * uint64_t{membership.MachinesHeard()};
+  const Instant until = host.Now() + (is_cut_off ? 0s : kClaimPause);
   while (membership.MachinesHeard() > heard && host.Now() < until) {
     co_await host.Sleep(kHeartbeatInterval);
   }

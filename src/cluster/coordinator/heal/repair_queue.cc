@@ -96,7 +96,7 @@ class RepairQueue::Shift {
     const std::array<uint64_t, kLevels>& sending = sources_[source].sending;
     const Member& worker = *queue_->fleet_.membership.Find(source);
     if (std::reduce(sending.begin(), sending.begin() + *level + 1) >=
-        SendsAtOnce(worker, queue_->UrgencyAt(*level))) {
+        SendsAtOnce(worker, queue_->UrgencyAt(*level), batch_->scatters())) {
       return false;
     }
     if (!has_begun_[*level] && !may_begin_(*level)) return false;

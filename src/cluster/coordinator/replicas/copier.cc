@@ -32,6 +32,10 @@ constexpr size_t kTriesMax = 4;
 constexpr uint64_t kUrgentCopiesForEachLink = 16;
 constexpr uint64_t kMemoryForEachCopy = 16'000'000;
 
+// While losses pile up, so many last copies may leave one machine at once. They then take most of
+// its link from the copies that are under way. See journal/a-standing-queue.md.
+constexpr size_t kLastCopiesOut = 3 * kCopiesForEachLink;
+
 // A copy dawdles once it has taken that long, and also so many times as long as the others did.
 Duration AmpleTimeFor(uint64_t bytes) { return (2 * kLateMargin) + (1s * bytes / kMiB); }
 constexpr double kDawdlingFactor = 8;
@@ -81,8 +85,9 @@ uint64_t Cargo::Mark() const {
   return marks;
 }
 
-size_t SendsAtOnce(const Member& worker, Urgency urgency) {
-  const size_t for_link = StreamsForLink(worker, urgency);
+size_t SendsAtOnce(const Member& worker, Urgency urgency, bool are_scattered) {
+  size_t for_link = StreamsForLink(worker, urgency);
+  if (are_scattered && urgency <= Urgency::kLastCopy) for_link = std::max(for_link, kLastCopiesOut);
   const size_t least = urgency <= Urgency::kLastSegment ? kRescuesThatFillALink : 2;
   return std::max<size_t>(least, for_link / std::max(worker.heartbeat.link_users(), 1U));
 }
@@ -100,7 +105,9 @@ size_t Copier::Gate::RunningUpTo(Urgency urgency) const {
 }
 
 bool Copier::Gate::HasRoomFor(Urgency urgency, bool fills_gaps) const {
-  if (urgency <= Urgency::kLastSegment) return RunningUpTo(urgency) < limit;
+  if (urgency <= Urgency::kLastSegment) {
+    return RunningUpTo(urgency) < std::max(limit, fills_gaps ? limit_for_last : 0);
+  }
   if (!fills_gaps && RunningUpTo(Urgency::kLastSegment) > 0) return false;
   return (urgency <= Urgency::kSegment ? RunningUpTo(Urgency::kSegment) : running.size()) < limit;
 }
@@ -291,7 +298,11 @@ const Member* Copier::ChooseFreeLink(Cargo cargo, std::span<const WorkerId> apar
     const Gate& in = receiving_[worker.id()];
     // A new machine's link bounds how soon it has its share, so it must never wait for a copy.
     const bool is_new = kNewBelowAShareBy * stored_bytes_[worker.id()] < stored_share_;
-    const size_t full = SendsAtOnce(worker, urgency) + (is_new ? 1 : 0);
+    // Other copies must not drive last ones to old machines, which hold too much already.
+    const size_t others =
+        urgency <= Urgency::kLastCopy ? in.running.size() - in.RunningUpTo(urgency) : 0;
+    const size_t usual = SendsAtOnce(worker, urgency);
+    const size_t full = usual + std::min(others, usual) + (is_new ? 1 : 0);
     const bool is_trial = urgency > Urgency::kLastSegment && in.load == 0;
     const bool is_slow = fleet_.host.Now() < in.slow_until && !is_trial;
     const size_t load = in.load + 1 + (is_slow ? 2 * full : 0);
@@ -379,6 +390,7 @@ Task<> Copier::EnterSharedLink(Order& order, const Member& worker, bool sends) {
                                   announcer_.WorkersOn(worker.machine()).size() + 2);
   Gate& gate = (sends ? links_out_ : links_in_)[worker.machine()];
   gate.limit = sends ? streams : 2 * streams;
+  gate.limit_for_last = kLastCopiesOut;
   co_await order.passages.emplace_back(gate, order.is_scattered).Enter(order.urgency);
 }
 
@@ -397,7 +409,10 @@ Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency 
         !membership.IsLive(source) || IsProbablyGone(membership, *membership.Find(source)),
         sending_[source].load, source != first);
   });
-  sending_[sources.front()].limit = SendsAtOnce(*membership.Find(sources.front()), urgency);
+  const Member& sender = *membership.Find(sources.front());
+  sending_[sender.id()].limit = SendsAtOnce(sender, urgency);
+  sending_[sender.id()].limit_for_last =
+      SendsAtOnce(sender, Urgency::kLastCopy, /*are_scattered=*/true);
   auto order = std::make_unique<Order>();
   order->bytes = cargo.bytes;
   order->urgency = urgency;
@@ -419,7 +434,7 @@ Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency 
     }
   }
 
-  co_await EnterSharedLink(*order, *membership.Find(sources.front()), /*sends=*/true);
+  co_await EnterSharedLink(*order, sender, /*sends=*/true);
 
   pb::CopyBlob& request = order->request;
   request.set_slack_ms(TimeForStalls(fleet_) / 2 / 1ms);

@@ -83,6 +83,7 @@ class CopyBatch {
   // All copies then go as last ones do, and fill the gaps beside those, since the next loss makes
   // last copies of them.
   void Scatter() { scatters_ = true; }
+  [[nodiscard]] bool scatters() const { return scatters_; }
 
  private:
   friend class Copier;
@@ -102,8 +103,8 @@ inline constexpr uint32_t kCopiesForEachLink = 4;
 // For one holding.
 inline constexpr size_t kCopiesAskedMax = 8192;
 
-// How many such copies the worker sends at once.
-size_t SendsAtOnce(const Member& worker, Urgency urgency);
+// How many such copies the worker sends at once. See CopyBatch::Scatter.
+size_t SendsAtOnce(const Member& worker, Urgency urgency, bool are_scattered = false);
 
 // A blob, or several that go the same way in one call. It does not own them.
 struct Cargo {
@@ -165,6 +166,7 @@ class Copier {
   // No repair waits for a spare.
   struct Gate {
     size_t limit = SIZE_MAX;
+    size_t limit_for_last = 0;  // If that is higher, and the copy `fills_gaps`.
     std::multiset<Urgency> running;
     size_t load = 0;                           // Running or waiting.
     uint64_t bytes_given = 0;                  // To a receiver, so far.
