@@ -500,6 +500,7 @@
 | [Lost metadata raised no critical alert](operating/lost-metadata-has-no-critical-alert.md) | wrong answer | 0.5.0 |
 | [`/readyz` passed during a restore](operating/readyz-during-a-restore.md) | wrong answer | 0.5.0 |
 | [`eshuf workers` named the wrong worker as slowest](operating/wrong-worker-named-slowest.md) | wrong answer | 0.4.0 |
+| [Two stored formats had one number](operating/two-formats-had-one-number.md) | leak | 0.6.0 |
 | [A command gave up at once on a cluster that had answered it](operating/a-greeting-did-not-count-as-an-answer.md) | failure | 0.4.0 |
 | [A load waited 105 s for a paused coordinator, though another one worked](operating/answer-vouches-for-another-coordinator.md) | failure | 0.6.0 |
 | [An empty chunked body that came in pieces aborted any server](operating/chunked-body-aborts-server.md) | failure | 0.3.0 |

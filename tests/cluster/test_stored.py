@@ -53,9 +53,9 @@ def test_a_stored_cluster_opens_whole(stored, tmp_path):
     wait_until(lambda: not any(path.exists() for path in lists), "the lists are removed")
     assert {path: path.read_bytes() for path in lasting} == lasting
     identities = [path.read_bytes() for path in stored.folder.glob("worker-*/identity")]
-    assert [struct.unpack("<8xI4x", identity) for identity in identities] == [(7,)] * 3
-    assert len(list(stored.folder.glob("worker-*/version-7"))) == 3
-    assert json.loads((stored.folder / "settings.json").read_text())["version"] == 3
+    assert [struct.unpack("<8xI4x", identity) for identity in identities] == [(8,)] * 3
+    assert len(list(stored.folder.glob("worker-*/version-8"))) == 3
+    assert json.loads((stored.folder / "settings.json").read_text())["version"] == 4
 
 
 @every_version
@@ -205,7 +205,7 @@ def written(tmp_path, start_cluster):
 def test_a_worker_writes_the_documented_bytes(written):
     [worker] = written.json("workers")["workers"]
     identity = (written.folder / "worker-0/identity").read_bytes()
-    assert identity == identity_file(int(worker["id"], 16), version=7)
+    assert identity == identity_file(int(worker["id"], 16), version=8)
 
     [block] = blobs_in(written.folder, "block-0-*").values()
     assert contents_of(block) == b"".join(LINES) + struct.pack("<6000I", *map(len, LINES))
@@ -333,7 +333,7 @@ def test_a_worker_that_cannot_raise_its_folders_version_still_serves(written):
 
 def test_a_later_versions_worker_folder_is_refused_and_kept(written):
     written.down()
-    (written.folder / "worker-0/identity").write_bytes(identity_file(7, version=8))
+    (written.folder / "worker-0/identity").write_bytes(identity_file(7, version=9))
     for path, file in blobs_in(written.folder).items():
         path.write_bytes(file[:-1] + b"3")
     before = blobs_in(written.folder)
@@ -344,7 +344,7 @@ def test_a_later_versions_worker_folder_is_refused_and_kept(written):
 def test_a_later_versions_folder_is_refused_though_its_identity_is_damaged(written):
     written.down()
     (written.folder / "worker-0/identity").write_bytes(bytes(16))
-    (written.folder / "worker-0/version-8").touch()
+    (written.folder / "worker-0/version-9").touch()
     assert "needs a newer eshuf" in written.fail("cluster", "up", "--dir", written.folder)
     assert (written.folder / "worker-0/identity").read_bytes() == bytes(16)
 
@@ -353,7 +353,7 @@ def test_a_later_versions_settings_are_refused(written):
     written.down()
     path = written.folder / "settings.json"
     settings = path.read_text()
-    path.write_text(json.dumps(json.loads(settings) | {"version": 4}))
+    path.write_text(json.dumps(json.loads(settings) | {"version": 5}))
     assert "another version of eshuf" in written.fail("cluster", "up", "--dir", written.folder)
     path.write_text(settings)
 

@@ -25,7 +25,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, coordinators, etcd, local, named_ho
 namespace {
 
 // All versions have the same fields. Each keeps earlier releases' processes off the folder.
-constexpr int kSettingsVersion = 3;
+constexpr int kSettingsVersion = 4;
 constexpr std::string_view kSettingsFile = "settings.json";
 constexpr const char* kFirstNamePrefix = "first_name_prefix";
 constexpr const char* kMachineIsGiven = "machine_is_given";

@@ -15,7 +15,7 @@ constexpr const char* kIdentityFile = "identity";
 constexpr const char* kIdentityDraft = "identity.new";
 
 // Of the whole folder. A later eshuf's blobs would look damaged to this one, which would drop them.
-constexpr uint32_t kFolderVersion = 7;
+constexpr uint32_t kFolderVersion = 8;
 constexpr uint32_t kFirstWithTheseBlobs = 2;
 
 // Followed by a number, it names an empty file that versions above 3 leave, so that an earlier one

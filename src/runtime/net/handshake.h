@@ -16,7 +16,7 @@
 namespace eshuf {
 
 // Raise it when processes can no longer work with those of the last release. 0.1.0 had 1.
-inline constexpr uint32_t kProtocolVersion = 7;
+inline constexpr uint32_t kProtocolVersion = 8;
 
 // HTTP requests and answers of this type name the version in this header.
 inline constexpr std::string_view kProtobufType = "application/x-protobuf";
