@@ -14,7 +14,7 @@ Releases 0.1.0 to 0.5.0 write formats 1, 2, 4, 5 and 6. Formats 6 to 8 only add 
 | 4 | A worker's `finished`. |
 | 5 | Woven blobs, caches and token documents. In a `Dataset`, each part's working folder and `header_rows`. |
 | 7 | The files `cluster-ID-SECRET-HOSTS` and `forced-starts`, a backup's `catalog/retired`, and the sources' fingerprints in an `Epoch`. A `Dataset` always has the hash that identifies each file, which earlier only those with parts had. |
-| 8 | The files `seen-...`, the keys `restore/history` and `healing/room`, a job's `input` and `continues`, and a token's `asked_expiry` and `secret_mark`. |
+| 8 | The files `seen-...`, the keys `restore/history`, `restore/witnessed`, `restore/part/`, `healing/room`, `healing/refused/` and `lease/`, a job's `input` and `continues`, and a token's `asked_expiry` and `secret_mark`. |
 
 Only 0.5.0 used the file `witnesses` in a worker's folder.
 

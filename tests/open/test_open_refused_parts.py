@@ -23,7 +23,11 @@ def test_a_refused_parts_blocks_go_while_another_part_loads(start_cluster):
         try:
             first.stdin.write(lines(3000))
             wait_until(lambda: has_blocks(0), "the first part has blocks")
-            assert "quota" in team.fail(*add, "--part=1/2", input=lines(8000))
+            pipes = {"stdin": subprocess.PIPE, "stderr": subprocess.PIPE}
+            with team.start(*add, "--part=1/2", **pipes) as second:
+                second.stdin.write(lines(2000))
+                wait_until(lambda: has_blocks(1), "the second part has blocks")
+                assert b"quota" in second.communicate(lines(6000))[1]
             with the_bug():
                 assert within(10, lambda: not has_blocks(1))
         finally:
