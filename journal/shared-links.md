@@ -60,7 +60,7 @@ What does that cost the jobs, and do workers of 64 MB keep to their memory? One 
 ## Do repairs keep up on 240 machines? The answer
 
 This is one run of 2a627414: 240 workers of one core and 64 MB in ten racks, with links of 156 Mbit/s, and three metadata hosts. Thirty teams held 128 GB, of which the largest had 72, and submitted, read and removed without a pause.
-The machines' tunnels use their cores, and their hosts took 4 to 14% of their time. Three racks froze for good, one after another. The times count from the freeze, and include the grace of 15 s.
+The machines' tunnels use their cores, and their hosts took 4 to 14% of their time. Three racks froze for good, one after another. The times count from the freeze, and include the grace.
 
 | a rack of 24 freezes | copying of the largest dataset begins | every dataset has its copies | every segment has a copy |
 |---|---|---|---|
@@ -72,7 +72,7 @@ The machines' tunnels use their cores, and their hosts took 4 to 14% of their ti
 
 The run also showed what is still wrong:
 
-- Datasets waited 40 s beyond the grace, while epochs were repaired and the links were half idle.
+- Datasets waited for a minute, while epochs were repaired and the links were half idle. I took that for a fault of the queue. It is the longer grace that blobs with copies to spare get while jobs run, so that a restart costs no job anything.
 - The spares of the largest epoch trickled at 45 MB/s for two minutes, and then took the links. Meanwhile jobs under 1 GB took 30 to 90 s, and senders sent a quarter more than arrived. **The slowest 1% of those jobs took 88 s beside the faults, against 32 s at 1cf1e45f, with other faults.**
 - The workers' peaks rose from a median of 57 MB to 61 during the last rebuilds, and the highest was 63.5. That still grows with the rebuild.
 

@@ -66,9 +66,10 @@ TEST(Churn, LossesOfTheOldestOrTheWorstMachineTakeNoBlock) {
 }
 
 // Expected to fail, see journal/a-standing-queue.md. About one seed in 30 does.
+// The search begins at one that does, since it is slow under a sanitizer.
 TEST(OpenBug, LossesOfTheWorstMachineTakeNoBlockAtTwiceTheCapacity) {
   size_t lost = 0;
-  for (uint64_t seed = 1; seed <= 300 && lost == 0; ++seed) {
+  for (uint64_t seed = 39; seed < 339 && lost == 0; ++seed) {
     lost = PlayChurn({.loss_gap = 5s, .victim = Victim::kWorst, .length = 150s, .seed = seed})
                .blocks_lost;
   }
