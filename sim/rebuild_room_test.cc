@@ -71,8 +71,9 @@ Task<std::vector<std::string>> Fill(Cluster& cluster, ApiClient& api, std::strin
   co_return jobs;
 }
 
-Task<> Drain(ApiClient& api, size_t machine) {
-  const HttpRequest drain{.method = "PUT", .path = fmt::format("/v1/workers/m{}w0/drain", machine)};
+Task<> Drain(ApiClient& api, size_t machine, std::string method = "PUT") {
+  const HttpRequest drain{.method = std::move(method),
+                          .path = fmt::format("/v1/workers/m{}w0/drain", machine)};
   co_await api.SendForJson(drain);
 }
 
@@ -303,6 +304,25 @@ TEST(RebuildRoom, AnEmptyMachineInANewRackStopsNoJob) {
   ClusterPlan plan = EqualDisks(4);
   plan.disk_bytes.push_back(kDiskBytes);
   PlaySeeds(plan, AddARackOfOne);
+}
+
+// The segments that have left the rack do not fit back with their margin.
+Task<> TakeADrainBack(Cluster& cluster, ApiClient& api) {
+  co_await NameRacks(cluster, "aabbcc");
+  co_await AddDataset(api, "data", kDataBytes, 40);
+  co_await Fill(cluster, api, "data", 100);
+  for (size_t machine = 0; machine < 2; ++machine) co_await Drain(api, machine);
+  co_await cluster.client.Sleep(30s);
+  for (size_t machine = 0; machine < 2; ++machine) co_await Drain(api, machine, "DELETE");
+  co_await cluster.client.Sleep(30s);
+  uint64_t seed = 1000;
+  while (co_await Commits(api, co_await Submit(api, "data", seed, true))) ++seed;
+  EXPECT_EQ(co_await Problems(cluster), "[]");
+  WorstTwo(cluster);  // It expects room after that loss.
+}
+
+TEST(RebuildRoom, IsKeptForTwoOfThreeRacksAfterADrain) {
+  EXPECT_EQ(Play(1, EqualDisks(6), TakeADrainBack).violation, "");
 }
 
 // The second try finds the copies that the first has left in the larger racks.

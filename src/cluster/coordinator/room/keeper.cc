@@ -20,6 +20,21 @@ constexpr FixedDuration kPauseForEachJob = 200us;
 // While the room would take so many times the claims, nobody gains by their early release.
 constexpr uint64_t kClaimsInAmpleRoom = 8;
 
+// A count never falls, since a domain that leaves may be replaced, and a full cluster would not get
+// the promise back. So racks are first counted when all have their names, which may join machines.
+CountedDomains DomainsToCount(const Membership& membership, uint32_t losses,
+                              CountedDomains counted) {
+  const auto lacks_rack = [](const Member* worker) {
+    const Location location = LocationOf(*worker);
+    return location.rack == location.machine;
+  };
+  CountedDomains present = DomainsPresent(membership, losses);
+  if (counted.racks == 0 && std::ranges::any_of(membership.Counted(), lacks_rack))
+    present.racks = 0;
+  return {.machines = std::max(present.machines, counted.machines),
+          .racks = std::max(present.racks, counted.racks)};
+}
+
 }  // namespace
 
 Task<> UntilDisksAreHeard(Host& host, const Membership& membership) {
@@ -80,7 +95,7 @@ Task<> RoomKeeper::ReadCatalog() {
   const uint64_t reading = ++readings_;
   const int64_t admissions = admissions_wanted_;
   is_awaited_ |= co_await ReadAccount();
-  const CountedDomains present = DomainsPresent(*membership_, losses_);
+  const CountedDomains present = DomainsToCount(*membership_, losses_, counted_);
   is_awaited_ |= is_settled_ && counted_ != present;
   if (is_known_ && !is_awaited_ && uncovered_.empty() && cache_bytes_.empty()) co_return;
 
@@ -114,7 +129,8 @@ Task<> RoomKeeper::ReadCatalog() {
   co_await UntilDisksAreHeard(*host_, *membership_);
   owed_ = owed;
   std::erase_if(uncovered_, [reading](const auto& job) { return job.second.noted_in < reading; });
-  if (is_settled_ && counted_ != present && present == DomainsPresent(*membership_, losses_))
+  if (is_settled_ && counted_ != present &&
+      present == DomainsToCount(*membership_, losses_, counted_))
     PromiseMore();
   Review();
 }
@@ -123,7 +139,7 @@ Task<> RoomKeeper::ReadCatalog() {
 void RoomKeeper::PromiseMore() {
   const Survivors survivors =
       SurvivorsForNewData(*membership_, stored_, ExposedDataOf(stored_), losses_);
-  counted_ = counted_.Revised(DomainsPresent(*membership_, losses_), survivors.losses,
+  counted_ = counted_.Revised(DomainsToCount(*membership_, losses_, counted_), survivors.losses,
                               owed_ + Passing(), /*is_current=*/true);
 }
 
@@ -155,8 +171,8 @@ void RoomKeeper::Review() {
   const uint64_t lacking_bytes = BytesLacking(losses);
   lacking_bytes_ = lacking_bytes - std::min(lacking_bytes, passing_bytes);
   if (is_known_ && is_settled_) {
-    counted_ = counted_.Revised(DomainsPresent(*membership_, losses_), for_new_data_.losses,
-                                owed_ + passing, /*is_current=*/false);
+    counted_ = counted_.Revised(DomainsToCount(*membership_, losses_, counted_),
+                                for_new_data_.losses, owed_ + passing, /*is_current=*/false);
   }
   std::erase_if(losses, [this](const Loss& loss) { return !counted_.Promises(loss); });
   headroom_ = Headroom(losses, unplaced_cache_bytes_);
