@@ -67,10 +67,12 @@
 
 | bug | severity | fixed in |
 |---|---|---|
+| [A load takes the room that is kept in an absent rack](healing/absent-rack-lets-a-load-take-its-room.md) | loss | open |
 | [Machines cloned from one image passed for one worker](healing/cloned-folders-share-an-id.md) | loss | 0.3.0 |
 | [The healer deleted good copies in favour of damaged ones](healing/damaged-copy-displaces-good-one.md) | loss | 0.3.0 |
 | [A disk that was replaced during maintenance was never healed](healing/disk-replaced-in-maintenance.md) | loss | 0.5.0 |
 | [Other bytes under a document's name let the healer delete the blocks that it lists](healing/document-hidden-by-its-namesake.md) | loss | 0.3.0 |
+| [A drain of one of three machines or racks ended the room for two losses](healing/drain-ends-the-room-for-two-losses.md) | loss | 0.6.0 |
 | [Copies on a disk that has failed its test still counted](healing/failing-disk-still-counts.md) | loss | 0.5.0 |
 | [A worker's folder was not synced into its parent](healing/folder-not-synced.md) | loss | 0.3.0 |
 | [Copies on a disk whose syncs hang still counted](healing/hanging-disk-still-counts.md) | loss | 0.5.0 |

@@ -8,7 +8,7 @@ Severity: failure. Fixed in 0.6.0.
 
 **Cause.** With three racks, the loss of two is promised. The new machine alone had to hold every epoch, and could not.
 
-**Fix.** The account of room records how many machines and racks it counts on. That number falls when one is drained or forgotten, and rises only once the further loss would leave enough room.
+**Fix.** The account of room records how many machines and racks it counts on. That number rises only once the further loss would leave enough room. At first it also fell with a drain, which was [a bug](drain-ends-the-room-for-two-losses.md).
 Until then jobs and loads go by the earlier promise, and `health` says what is lacking.
 
 **Test.** `RebuildRoom.AnEmptyMachineInANewRackStopsNoJob`, which also restarts the coordinators before and after the promise has risen.
