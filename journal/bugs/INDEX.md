@@ -104,6 +104,7 @@
 | [Copies after one loss, or for a drain, took the room for rebuilds](healing/copies-take-the-room-for-the-second-loss.md) | failure | 0.6.0 |
 | [A damaged disk that turned read-only stopped reads and jobs](healing/damaged-read-only-disk.md) | failure | 0.3.0 |
 | [The last free space of a dead machine counted for ever](healing/dead-machines-count-as-room.md) | failure | 0.6.0 |
+| [A full cluster does not fill a machine again that returns from a drain](healing/emptied-machine-is-not-filled-again.md) | failure | open |
 | [An epoch without spares is admitted without the room for its own rebuild](healing/epoch-admitted-without-its-own-room.md) | failure | 0.6.0 |
 | [A worker that was heard once in 10 s was never healed or drained](healing/flapping-worker-never-healed.md) | failure | 0.5.0 |
 | [A full cluster cannot rebuild the segments that lose their spares too](healing/full-cluster-loses-both-copies.md) | failure | 0.6.0 |

@@ -1,10 +1,30 @@
 """Room for the promised losses on small, full clusters."""
 
 import random
+import time
 
 import pytest
 from networks import needs_root, run_isolated
-from open_bugs import open_bug, the_bug
+from open_bugs import open_bug, the_bug, within
+from small_disks import cluster_on_small_disks  # noqa: F401
+
+from harness import wait_until
+
+
+def submit_until_a_job_waits(cluster, *flags):
+    def has_settled():
+        return is_committed() or cluster.waits_for_space(job)
+
+    def is_committed():
+        return cluster.json("status", job)["state"] == "committed"
+
+    for seed in range(100):
+        job = cluster.json("submit", "data", f"--seed={seed}", *flags)["job"]
+        wait_until(has_settled, "the job commits or waits")
+        if not within(4, is_committed):
+            return
+    raise AssertionError("the disks never fill")
+
 
 # Node 1 has the metadata. Epochs are made until one waits for room, and then a load waits too.
 RESTART_BESIDE_A_LOAD = """
@@ -42,3 +62,26 @@ def test_a_restart_of_a_rack_lets_no_waiting_load_take_its_room(tmp_path):
     health = run_isolated(tmp_path, "", RESTART_BESIDE_A_LOAD)
     with the_bug():
         assert b"too little disk space" not in health
+
+
+@pytest.mark.large
+@open_bug("each move back counts against the room that it would free", strict=False)
+def test_health_returns_after_a_drain_of_a_full_cluster_is_taken_back(cluster):
+    def is_healthy():
+        return cluster.attempt("health").returncode == 0
+
+    cluster.add_workers(4, megabytes=200, memory_megabytes=32)
+    cluster.load("data", 8)
+    path = cluster.folder.parent / "data.bin"
+    cluster.run("dataset", "add", "in-place", path, "--format=fixed:1000", "--in-place")
+    for seed in range(20):
+        cluster.run("wait", cluster.shuffle("in-place", f"--seed={seed}"), "--all-copies")
+    submit_until_a_job_waits(cluster, "--no-spare")
+    wait_until(is_healthy, "health passes")
+    name = cluster.json("workers")["workers"][0]["name"]
+    cluster.run("drain", name)
+    time.sleep(12)
+    cluster.run("undrain", name)
+    time.sleep(8)
+    with the_bug():
+        assert within(30, is_healthy)
