@@ -52,6 +52,8 @@ BY_FILE_NAME = {
         (["pos", "neg"], {"partitioning": ["label", "split"]}, "table"),
         (["pos", "neg"], BY_FILE_NAME, "table"),
         (["pos", "neg"], BY_FILE_NAME | {"basename_template": "a_{i}.parquet"}, "table/*"),
+        (["pos", "neg"], BY_FILE_NAME | {"basename_template": "{i}_data.parquet"}, "table"),
+        (["pos", "neg"], BY_FILE_NAME | {"basename_template": "part{i}_x.parquet"}, "table/*"),
         (["pos", "neg"], {"basename_template": "chunk-{i}.parquet"}, "table/*"),
     ],
 )

@@ -18,3 +18,6 @@ The rule for Hive's folders exempts a column whose values are all splits. This o
 **Tests.** `test_bare_partitions_are_refused_under_any_names` and `test_a_part_may_be_a_hive_partition_but_no_bare_one`.
 
 **Cost.** More tables whose metadata lists a dropped column need `--allow lost-partitions`, such as `web_0.parquet` beside `books_0.parquet`.
+
+**Again, with the number in the middle.** Another independent tester (a model) found that `pos_0_data.parquet` still lost its label, since a name was cut only at its last `_`.
+It is now cut at the last `_` before its last digit. Names that share a longer numbered end share that one too, so no other cut is needed. The first test above has these cases.

@@ -331,8 +331,8 @@ void CheckBarePartitions(const Evidence& evidence) {
     const std::string_view folder = FolderOf(path);
     const std::string_view name = LastComponent(path);
     if (roots.Of(path) != folder || HasDigit(name)) require_same("", WithoutPartitions(folder));
-    const size_t value_bytes = name.rfind('_') + 1;
-    if (value_bytes > 0 && HasDigit(name.substr(value_bytes))) {
+    const size_t value_bytes = name.rfind('_', name.find_last_of(kDigits)) + 1;
+    if (value_bytes > 0 && HasDigit(name)) {
       require_same(name.substr(value_bytes), std::string(name.substr(0, value_bytes)));
     }
   }
