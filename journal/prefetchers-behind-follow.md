@@ -28,7 +28,8 @@ Only the user can tell a batch that is held back from one that was dropped or tr
 
 The first three were reasoned out, not built. A prefetcher to a GPU is the usual kind and lost records in silence, and the sound suspects are rare and need one keyword. So the wrong answer outweighs them.
 
-Only the first 64 batches after a start or a load are watched. Otherwise a filter could be refused in a late epoch, whose first batch happens to be empty.
+Only each wrapper's first 64 reads after a start or a load are watched. Otherwise a filter could be refused in a late epoch, whose first batch happens to be empty.
+Counting the run's reads instead missed a prefetcher that began later.
 
 **What stays open.** A loop that keeps the next batch in a variable of its own, or uses `itertools.pairwise`, has no wrapper in Python. It makes the calls of the manual's loop, so only asking everyone would reach it.
 Nor is a queue of about 64 or more seen, or `Executor.map`. They look like a step of many micro-batches, and watching for longer would keep a profile function on a training generator for whole epochs.

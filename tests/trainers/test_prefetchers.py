@@ -142,11 +142,28 @@ def test_a_wrapper_that_holds_nothing_back_may_have_any_pace_once_that_is_said(e
     assert len([*wrap(Bookmark().follow(batches, in_step=True))]) == count
 
 
-def test_a_run_is_refused_at_its_start_or_never(epochs):
-    bookmark = Bookmark()
+def without(batches, useless):
+    for batch in batches:
+        if batch[0] != useless:
+            yield batch
+
+
+def test_a_wrapper_that_has_passed_is_not_refused_in_a_later_epoch(epochs):
+    bookmark, useless = Bookmark(), next(iter(epochs[1]))
+    for epoch in epochs[:2]:
+        assert len([*without(bookmark.follow(Batches(epoch, 1, tail="drop")), useless)]) == 99
+
+
+@pytest.mark.parametrize("name", PREFETCHERS)
+@pytest.mark.parametrize("within_the_pass", [False, True])
+def test_a_prefetcher_that_begins_late_is_refused_too(epochs, name, within_the_pass):
     first, second = (Batches(epoch, 1, tail="drop") for epoch in epochs[:2])
-    assert len([*copied(bookmark.follow(first))]) == 100
-    assert len([*without_the_first(bookmark.follow(second))]) == 99
+    loop = iter((bookmark := Bookmark()).follow(first))
+    list(itertools.islice(copied(loop), 70 if within_the_pass else None))
+    loop = loop if within_the_pass else bookmark.follow(second)
+    with pytest.raises(RuntimeError, match="reads `follow` ahead of training"):
+        list(itertools.islice(PREFETCHERS[name](loop), 3))
+    assert sys.getprofile() is None
 
 
 @open_bug("it cannot be told from a loop that has trained on what it has read")
@@ -155,11 +172,14 @@ def test_a_run_is_refused_at_its_start_or_never(epochs):
     [
         lambda batches: queued(batches, 64),
         lambda batches: ThreadPoolExecutor(1).map(len, batches),
+        lambda batches: itertools.chain(
+            queued(itertools.islice(batches, 70), 0), queued(batches, 4)
+        ),
     ],
-    ids=["deep", "an executor"],
+    ids=["deep", "an executor", "turned on later"],
 )
 def test_every_prefetcher_is_refused(epochs, wrap):
-    items, loop = [], Bookmark().follow(Batches(epochs[0], 1, tail="drop"))
+    items, loop = [], iter(Bookmark().follow(Batches(epochs[0], 1, tail="drop")))
     with contextlib.suppress(RuntimeError):
         items += wrap(loop)
     with the_bug():

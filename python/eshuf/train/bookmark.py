@@ -7,6 +7,7 @@ import sys
 import threading
 import weakref
 import zlib
+from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import replace
 from typing import Any, NamedTuple, NoReturn, Protocol
@@ -88,7 +89,7 @@ class Bookmark:
         self._spent: Place | None = None  # A place that a loop has found no batch after.
         self._followed: int | None = None  # The pass in which `follow` has last given a batch.
         self._reader: int | None = None  # The thread to which it gave that.
-        self._given = 0  # Batches, by `follow`.
+        self._wrapper_reads = Counter[str]()  # For `ReadAhead`.
 
     @property
     def epoch(self) -> int:
@@ -320,7 +321,7 @@ class _FollowedLoop(_StepLoop):
 
     def __init__(self, bookmark: Bookmark, loader: Loader, number: int, *, in_step: bool) -> None:
         super().__init__(bookmark, loader, number)
-        self._read_ahead, self._in_step = ReadAhead(bookmark._given), in_step
+        self._read_ahead, self._in_step = ReadAhead(bookmark._wrapper_reads), in_step
 
     def _begin(self) -> Place:
         bookmark, number = self._bookmark, self._number
@@ -356,7 +357,6 @@ class _FollowedLoop(_StepLoop):
                 bookmark._followed = None
             raise
         self._note_move()
-        bookmark._given += 1
         if not self._in_step:
             self._read_ahead.note_read(sys._getframe().f_back)
         return batch

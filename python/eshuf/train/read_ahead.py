@@ -18,20 +18,26 @@ class ReadAhead:
     set only for them.
     """
 
-    def __init__(self, reads_before: int) -> None:
-        """Only a run's first reads are watched, so that it is refused at its start or never."""
+    def __init__(self, reads: Counter[str]) -> None:
+        """`reads` counts those of each wrapper, over all loops. Only its first are watched, so that
+        a filter is not refused in a late epoch."""
         self.suspect: str | None = None  # Its name.
-        self._reads = reads_before
+        self._reads = reads
         self._running = Counter[FrameType]()  # With their reads so far.
         self._items: dict[CodeType, list[int]] = {}  # The reads for each.
 
     def note_read(self, reader: FrameType | None) -> None:
-        self._reads += 1
-        if self._reads > _READS_WATCHED:
-            self.stop()
-        elif sys.getprofile() in (None, self._on_event):
-            wrappers = _wrappers_from(reader)
-            self._running.update(x for x in wrappers if len(self._items.get(x.f_code, ())) < 2)
+        wrappers = {frame: _source_of(frame.f_code) for frame in _wrappers_from(reader)}
+        self._reads.update({*wrappers.values()})
+        if sys.getprofile() not in (None, self._on_event):
+            return
+        was_watching = bool(self._running)
+        for frame, source in wrappers.items():
+            if self._reads[source] > _READS_WATCHED:
+                self._running.pop(frame, None)
+            elif len(self._items.get(frame.f_code, ())) < 2:
+                self._running[frame] += 1
+        if self._running or was_watching:
             sys.setprofile(self._on_event if self._running else None)
 
     def stop(self) -> None:
@@ -47,6 +53,11 @@ class ReadAhead:
                 self.suspect = getattr(code, "co_qualname", code.co_name)
         if not self._running:
             sys.setprofile(None)
+
+
+def _source_of(code: CodeType) -> str:
+    """A bookmark may be pickled, and code cannot."""
+    return f"{code.co_filename}:{code.co_firstlineno} {code.co_name}"
 
 
 def _is_generator(frame: FrameType) -> bool:
