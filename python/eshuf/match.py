@@ -1,6 +1,6 @@
 """What the patterns of a request stood for, so that ranks and resumed runs can ask for the same."""
 
-import fnmatch
+import ctypes
 import hashlib
 import json
 from collections.abc import Callable
@@ -26,6 +26,7 @@ AMOUNTS = {"weights", "size", "records", "max_repeat"}  # These come down to rep
 _KEEPING = frozenset(
     {"run", "keep_last", "expire_after_seconds", "spare", "several_sets", "new_sources"}
 )
+_C_LIBRARY = ctypes.CDLL(None)
 
 
 def request_key(fields: Fields, without: frozenset[str] = _KEEPING | {"shards"}) -> str:
@@ -128,9 +129,9 @@ def patterns_in(match: Match) -> dict[str, list[str]]:
 
 
 def _is_matched(name: str, pattern: str) -> bool:
-    """The cluster also negates with `^`, and matches a team only if the pattern has one."""
+    """As the cluster does, with C's `fnmatch`: Python's has no classes, escapes or `^`."""
     is_alike = ("/" in name) == ("/" in pattern)
-    return is_alike and fnmatch.fnmatchcase(name, pattern.replace("[^", "[!"))
+    return is_alike and not _C_LIBRARY.fnmatch(pattern.encode(), name.encode(), 0)
 
 
 def is_own(match: Match, fields: Fields) -> bool:

@@ -9,7 +9,11 @@ from training import (
     COUNT,
     EPOCHS,
     SIZE,
+    EpochCallback,
+    OneWeight,
+    devices,
     fit,
+    lightning,
     loader_of,
     numbers,
     order,
@@ -158,6 +162,15 @@ def test_a_pattern_keeps_its_datasets_whatever_else_changes(cluster, name, grow,
         after(match, pattern)
 
 
+@pytest.mark.parametrize("ending", ["-[[:digit:]]*", r"\-*"])
+def test_a_later_stage_keeps_what_a_class_or_an_escape_has_matched(cluster, name, grow, ending):
+    client, pattern = client_of(cluster), name + ending
+    [first] = client.epochs(pattern, [0], seed=1)
+    grow()
+    [later] = client.epochs(pattern, [1], seed=1, repeat=[2], match=first.match)
+    assert len(later) == 2 * COUNT
+
+
 HOLDOUT = {"holdout": 0.1, "holdout_by": "content"}
 
 
@@ -207,3 +220,45 @@ def test_lightning_resumes_in_mid_epoch_after_a_takedown(cluster, name, grow, tm
     gone = {order()[at][1] for at in (0, SIZE - 1, SIZE, COUNT - 1)}
     seen = fit(Run(cluster, name, exclude={f"{name}-0": gone}), None, path).seen
     assert seen == [each for each in order()[SIZE:] if each[1] not in gone]
+
+
+class SeveralLoaders(OneWeight):
+    def __init__(self, client, requests):
+        super().__init__()
+        self.client, self.requests = client, requests
+
+    def train_dataloader(self):
+        return {
+            name: loader_of(next(self.client.epochs(name, [self.current_epoch], seed=7, **options)))
+            for name, options in self.requests.items()
+        }
+
+    def training_step(self, _batch):
+        return self.weight * 1
+
+
+@pytest.mark.parametrize(
+    ("first", "then"),
+    [([0, 1], [0, 1]), ([0], [0, 1]), ([0, 1], [0]), ([0, 1], [1, 0])],
+    ids=["same", "added", "removed", "swapped"],
+)
+def test_lightning_checks_a_holdout_whatever_the_other_loaders(
+    cluster, name, grow, tmp_path, first, then
+):
+    def fit_on(datasets, options_of_0, epochs, path=None):
+        requests = {f"{name}-{each * COUNT}": {} if each else options_of_0 for each in datasets}
+        trainer = lightning.Trainer(
+            **devices(),
+            barebones=True,
+            callbacks=[EpochCallback()],
+            reload_dataloaders_every_n_epochs=1,
+            max_epochs=epochs,
+        )
+        trainer.fit(SeveralLoaders(client_of(cluster), requests), ckpt_path=path)
+        return trainer
+
+    grow()
+    (before := fit_on(first, HOLDOUT, 1)).save_checkpoint(path := tmp_path / "last")
+    assert fit_on(then, HOLDOUT, 2, path).global_step > before.global_step
+    with pytest.raises(RefusedError, match="no holdout"):
+        fit_on(then, {}, 2, path)

@@ -21,3 +21,6 @@ Under Lightning the checkpoint's match comes only after the loader is made, so t
 **Tests.** `test_a_pattern_keeps_its_datasets_whatever_else_changes` and `test_lightning_lets_no_other_argument_widen_a_pattern`.
 
 **Cost.** A stage that wants the new datasets names them, or uses another pattern. An earlier release's match does not name its patterns, so it refuses an overlapping one with other arguments, as it did then.
+
+**A bug of this fix.** Another independent tester (a model) found that a later stage was told "no dataset matches" for a pattern with `[[:digit:]]` or a backslash. The names were found again with Python's `fnmatch`, which has neither.
+The package now calls C's, as the cluster does. `test_a_later_stage_keeps_what_a_class_or_an_escape_has_matched` shows it.

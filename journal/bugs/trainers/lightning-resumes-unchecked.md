@@ -13,3 +13,7 @@ Severity: wrong answer. Fixed in 0.6.0.
 **Test.** `test_lightning_checks_a_resume_as_a_match_would`, `test_lightning_remembers_what_an_earlier_stage_took`.
 
 **Cost.** A run that changes these on purpose gives `match={}`. Epochs from `submit` or from a folder belong to no run, and are still not checked.
+
+**Again, with other loaders.** Another independent tester (a model) found that matches went to loaders by position, and to none if their number had changed. So a resume that added, removed or reordered a loader could drop its holdout.
+Each changed loader now gets the matches that have one of its datasets. One on other datasets still gets the match of its position, which the first patch had lost: it notices a renamed copy.
+`test_lightning_checks_a_holdout_whatever_the_other_loaders` shows it. It costs a request for the job's status for each changed loader and match.

@@ -13,7 +13,7 @@ from functools import cached_property, partial
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeAlias
 
 from eshuf.errors import CorruptError, RefusedError
-from eshuf.match import Match, are_of_one_run
+from eshuf.match import Match, are_of_one_run, spellings
 from eshuf.read.formats import Format, has_header, header_for, make_format, trailer_bytes
 from eshuf.read.lookup import Lookup
 from eshuf.read.never_short import NeverShort
@@ -142,6 +142,14 @@ class Epoch(ABC):
         is_unasked = own and own.given is None and not are_of_one_run(saved, own.match or {})
         if own and own.next_stage and is_unasked:
             self._origin = own.next_stage(saved)._origin
+
+    def has_dataset_of(self, saved: Match) -> bool:
+        """Whether the saved match's run has used a dataset with the name of one of this epoch's."""
+        names = saved.get("digests", {}).keys() | saved.get("noted", {}).keys()
+        if not (names and self._origin and self._origin.next_stage):
+            return False
+        status = json.loads(self._ask_job(""))
+        return any(names & spellings(name, status) for name in status["datasets"])
 
     def after_takedown(self, digest: str, position: int) -> int | None:
         """Where that position of the epoch with that digest is now, if this is the same epoch with

@@ -13,6 +13,7 @@ from typing import Any
 
 from torch.utils.data import DataLoader, IterableDataset
 
+from eshuf.match import are_of_one_run
 from eshuf.torch import EpochDataset, EpochLoader
 from eshuf.train.batches import Batches
 from eshuf.train.bookmark import Steps
@@ -156,10 +157,14 @@ def has_same_data(trainer: Any, place: Progress) -> bool:
 
 def go_on_after(trainer: Any, place: Progress) -> None:
     """A program under Lightning has no bookmark whose match it could give to `Client.epochs`."""
-    own, places = _own(trainer), places_of(place)
-    for batches, saved in zip(own, places, strict=True) if len(own) == len(places) else ():
-        if saved.match:
-            batches.epoch.go_on_after(saved.match)
+    own, saved = _own(trainer), [each.match or {} for each in places_of(place)]
+    for index, epoch in enumerate(batches.epoch for batches in own):
+        if any(are_of_one_run(match, epoch.match or {}) for match in saved):
+            continue
+        # Loaders may have come, gone or moved. One on other datasets stands for that in its place.
+        in_its_place = [saved[index]] if len(own) == len(saved) else []
+        for match in filter(None, [*filter(epoch.has_dataset_of, saved)] or in_its_place):
+            epoch.go_on_after(match)
 
 
 def enter_epoch(trainer: Any, place: Progress, saved_records: int | None) -> Progress:
