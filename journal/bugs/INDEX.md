@@ -594,6 +594,7 @@
 | [A minute of SlowDown ended a whole shuffle or load](outputs/s3-throttling-ends-shuffle.md) | failure | 0.4.0 |
 | [A stopped `shuffle --cluster` could not always go on](outputs/stopped-shuffle-cannot-go-on.md) | failure | 0.6.0 |
 | [Two `shuffle --cluster` commands destroyed each other's work](outputs/two-shuffles-destroy-each-other.md) | failure | 0.6.0 |
+| [The package does not wait for an instance that answers 500 or 503](outputs/unavailable-instance-ends-a-read.md) | failure | open |
 | [`verify` failed a correct Parquet shard of one row](outputs/verify-fails-one-row-shard.md) | failure | 0.3.0 |
 | [One wrong clock failed exports to S3, and refused caches of S3](outputs/wrong-clock-refused-by-s3.md) | failure | 0.5.0 |
 | [Parquet and zstd shards have other bytes under another version of a library (open)](outputs/bytes-depend-on-library-versions.md) | minor | open |
@@ -612,6 +613,7 @@
 | [A failed upload left a part in S3](outputs/s3-abort-overtakes-a-part.md) | minor | 0.6.0 |
 | [S3's refusal came without its reason](outputs/s3-refusal-without-reason.md) | minor | 0.3.0 |
 | [An export left unfinished uploads in S3](outputs/s3-uploads-left-unfinished.md) | minor | 0.3.0 |
+| [A signal does not end a shuffle to S3 while its issuer of keys is silent](outputs/signal-waits-for-a-silent-issuer.md) | minor | open |
 | [A full worker fell silent while it borrowed dictionaries slowly (partly open)](outputs/slow-borrowing-silences-a-worker.md) | minor | open |
 | [A slow holder was asked four times for everything](outputs/slow-holder-is-asked-four-times.md) | minor | 0.3.0 |
 | [A slow sole holder never led to a rebuild](outputs/slow-sole-holder.md) | minor | 0.4.0 |
@@ -770,12 +772,14 @@
 | [A request with a pattern lost its job once that of `after` was removed](runs/pattern-after-a-removed-job.md) | failure | 0.5.0 |
 | [Python refused a pattern beside a recipe](runs/pattern-beside-a-recipe.md) | failure | 0.5.0 |
 | [A resumed run with changing mixtures filled its quota](runs/phases-leave-epochs-behind.md) | failure | 0.5.0 |
+| [At a tight quota, a resume after a takedown removes the job that it needs](runs/quota-removes-the-checkpoints-job.md) | failure | open |
 | [A recipe could not read some unchanged files again](runs/recipe-forgets-how-files-were-read.md) | failure | 0.5.0 |
 | [A recipe called unchanged files different](runs/recipe-lacks-some-files.md) | failure | 0.5.0 |
 | [A recipe called tars different that got new keys in parts](runs/recipe-of-rekeyed-parts.md) | failure | 0.5.0 |
 | [A small holdout with a large repeat stalled workers](runs/repeated-holdout-stalls-workers.md) | failure | 0.3.0 |
 | [After a folder, a resting source's long list was both needed and refused](runs/resting-long-list-refused.md) | failure | 0.5.0 |
 | [Under a tight quota, a resumed run never passed the next epoch](runs/resume-under-tight-quota.md) | failure | 0.3.0 |
+| [A mixture that resumes after a takedown leaves an epoch behind](runs/resumed-mixture-leaves-an-epoch.md) | failure | open |
 | [`shuffle --after` took every object in S3 for a moved file](runs/s3-source-counts-as-moved.md) | failure | 0.5.0 |
 | [A run that was resumed with a new takedown lost its match](runs/takedown-loses-the-match.md) | failure | 0.5.0 |
 | [A run's list was refused once an epoch left out one of its sources](runs/takedown-names-a-dropped-source.md) | failure | 0.6.0 |
@@ -969,6 +973,7 @@
 | [`Batches` never tried a failed read again](trainers/batches-never-try-again.md) | failure | 0.6.0 |
 | [Counting loops refused equal ranks, and missed unequal ones](trainers/counted-loops-refuse-equal-ranks.md) | failure | 0.5.0 |
 | [An example's rank could abort as it exited](trainers/example-aborts-at-exit.md) | failure | 0.4.0 |
+| [A filter around `follow` passes at the start, and is refused at some resumes](trainers/filter-refused-at-a-resume.md) | failure | open |
 | [`stop_at` failed on a folder](trainers/folder-cannot-say-where-a-run-stopped.md) | failure | 0.6.0 |
 | [`follow` refused sound loops](trainers/follow-refuses-sound-loops.md) | failure | 0.6.0 |
 | [A read through fsspec gave up at one 503](trainers/fsspec-gives-up-at-once.md) | failure | 0.6.0 |
