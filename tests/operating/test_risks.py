@@ -7,6 +7,7 @@ import json
 import random
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -261,3 +262,17 @@ def test_a_load_that_seems_to_run_after_a_rollback_hides_no_part(start_cluster, 
     cluster.up()
     wait_until(lambda: has_orphans(cluster), "the part is an orphan")
     wait_until(lambda: "the metadata does not know" in probe(cluster), "the probe says why")
+
+
+def test_a_probe_passes_while_health_is_watched(start_cluster, tmp_path):
+    """Each probe comes just after a check for `health`, as beside an open status page."""
+
+    def passes():
+        time.sleep(1.2)  # A source is checked at most once a second.
+        cluster.request("GET", "/v1/health")
+        return cluster.request("GET", url + "/readyz", headers={}).status == 200
+
+    cluster = start_cluster(workers=4, coordinators=1)
+    cluster.run("dataset", "add", "data", write_records(tmp_path / "a.txt", [b"a\n"]), "--cache")
+    url = cluster.json("workers")["workers"][0]["url"]
+    assert within(60, passes)

@@ -28,6 +28,9 @@ Task<LeaseState> HoldLease(MetaStore& meta, LeaseName lease, LeaseRequest reques
     change.conditions.push_back({HolderKey(lease), holder.revision});
     if (holder.value != request.holder) {
       const MetaEntry sign = (co_await meta.Get(SignKey(lease))).value_or(MetaEntry());
+      // A new holder's sign must not be told beside the empty name from before.
+      if ((co_await meta.Get(HolderKey(lease))).value_or(MetaEntry()).revision != holder.revision)
+        continue;
       if (request.sign != sign.revision) co_return LeaseState{holder.value, sign.revision};
       change.conditions.push_back({SignKey(lease), sign.revision});
       change.puts.push_back({HolderKey(lease), request.holder});

@@ -136,6 +136,7 @@ Task<> SourceWatch::KeepChecking(CoordinatorContext& coordinator, pb::DatasetRec
     Result<bool> seen = co_await Try(Check(coordinator, dataset, watched, is_for_rollout));
     watched.seen_in = seen.ok() && seen.value() ? std::optional(generation) : std::nullopt;
     watched.ended = coordinator.host.Now();
+    watched.was_for_rollout = is_for_rollout;
     watched.is_checking = is_for_rollout && watched.seen_in && !watched.unseen.empty();
     one_ended_.NotifyAll();
   }
@@ -160,8 +161,10 @@ Task<SourceFindings> SourceWatch::Look(CoordinatorContext& coordinator, bool is_
   const Instant began = host.Now();
   for (const auto& [id, cache] : caches) {
     Watched& watched = watched_[id];
-    if (watched.is_checking || began < watched.ended + kSlowPoll || was_seen(watched, Duration()))
-      continue;
+    // A check for `health` is no pass, so it must not keep a probe from beginning one.
+    const bool rests =
+        began < watched.ended + kSlowPoll && (watched.was_for_rollout || !is_for_rollout);
+    if (watched.is_checking || rests || was_seen(watched, Duration())) continue;
     watched.is_checking = true;
     watched.check.emplace(host).Spawn(KeepChecking(coordinator, cache, watched, is_for_rollout));
   }

@@ -51,6 +51,7 @@ class SourceWatch {
     std::optional<TaskGroup> check;
     bool pass_is_due = false;
     bool is_checking = false;
+    bool was_for_rollout = false;  // The last check.
   };
   using Answers = std::map<int, Result<>>;  // By sample.
 
