@@ -517,6 +517,7 @@
 | [A node that restarts at once after `kill -9` can find its port in use](operating/restart-finds-port-in-use.md) | failure | 0.3.0 |
 | [A rollout of the chart did not wait for a lost host](operating/rollout-passes-a-lost-host.md) | failure | 0.6.0 |
 | [The Slurm script printed port 7400 whatever `--port` said](operating/slurm-script-wrong-port.md) | failure | 0.5.0 |
+| [An open status page kept the probes failing](operating/status-page-keeps-probes-failing.md) | failure | 0.6.0 |
 | [`cluster up` reported success beside a running cluster of 0.4.0](operating/up-beside-an-earlier-release.md) | failure | 0.5.0 |
 | [An upgrade just after a drain invents a silent machine](operating/upgrade-after-drain-invents-machine.md) | failure | 0.3.0 |
 | [An upgrade soon after a restart of 0.2.0 invented a silent machine](operating/upgrade-after-restart-invents-machine.md) | failure | 0.4.0 |
@@ -565,6 +566,7 @@
 | [An export never gave up, or gave up at once](outputs/export-patience.md) | failure | 0.3.0 |
 | [An export waited without end, and without a word, while all disks hung](outputs/export-waits-while-all-disks-hang.md) | failure | 0.5.0 |
 | [An export failed on a worker that remembered its folder as missing](outputs/export-with-cached-lookups.md) | failure | 0.3.0 |
+| [A lease that had just been taken looked free](outputs/fresh-lease-looks-free.md) | failure | 0.6.0 |
 | [A full worker could not serve epochs with many dictionaries](outputs/full-worker-many-dictionaries.md) | failure | 0.3.0 |
 | [Borrowed dictionaries starved trainers](outputs/full-workers-starve-trainers.md) | failure | 0.3.0 |
 | [A trainer beside a hung disk could download no shard](outputs/hung-disk-stops-downloads.md) | failure | 0.3.0 |
@@ -614,6 +616,8 @@
 | [S3's refusal came without its reason](outputs/s3-refusal-without-reason.md) | minor | 0.3.0 |
 | [An export left unfinished uploads in S3](outputs/s3-uploads-left-unfinished.md) | minor | 0.3.0 |
 | [A signal does not end a shuffle to S3 while its issuer of keys is silent](outputs/signal-waits-for-a-silent-issuer.md) | minor | open |
+| [A killed run with the same seed locks out a finished folder's own command](outputs/same-seed-locks-out-a-finished-folder.md) | minor | open |
+| [After a restore, a repeated shuffle fails on its own withheld dataset](outputs/shuffle-fails-on-its-withheld-dataset.md) | minor | open |
 | [A full worker fell silent while it borrowed dictionaries slowly (partly open)](outputs/slow-borrowing-silences-a-worker.md) | minor | open |
 | [A slow holder was asked four times for everything](outputs/slow-holder-is-asked-four-times.md) | minor | 0.3.0 |
 | [A slow sole holder never led to a rebuild](outputs/slow-sole-holder.md) | minor | 0.4.0 |
@@ -707,6 +711,7 @@
 | [The first load after a restore into used metadata lost 5 s](restores/first-load-after-a-restore-stalls.md) | minor | 0.6.0 |
 | [A killed `backup` left its draft for ever](restores/killed-backup-leaves-draft.md) | minor | 0.5.0 |
 | [A restore was refused because "only 0 of 0" machines answered](restores/restore-needs-0-of-0.md) | minor | 0.4.0 |
+| [A rollback undoes an undrain](restores/rollback-undoes-an-undrain.md) | minor | open |
 
 ## runs
 

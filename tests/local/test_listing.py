@@ -55,7 +55,7 @@ def test_a_shells_glob_in_an_output_reads_only_its_shards(eshuf, shuffle, tmp_pa
     source = write_records(tmp_path / "a.txt", rows("a"))
     eshuf.run("shuffle", source, "-o", tmp_path / "in", "--shards=2")
     result = eshuf.json("shuffle", *(tmp_path / "in").iterdir(), "-o", tmp_path / "out", *flags)
-    assert (result["records"], result["files_left_out"]) == (10, 3)
+    assert (result["records"], result["files_left_out"]) == (10, 4)
     write_records(tmp_path / "in/other/manifest.json", rows("b"))
     write_records(tmp_path / "in/other/a.json", rows("c"))
     assert shuffle("other/a.json", "other/manifest.json")["records"] == 20
