@@ -615,9 +615,9 @@
 | [A failed upload left a part in S3](outputs/s3-abort-overtakes-a-part.md) | minor | 0.6.0 |
 | [S3's refusal came without its reason](outputs/s3-refusal-without-reason.md) | minor | 0.3.0 |
 | [An export left unfinished uploads in S3](outputs/s3-uploads-left-unfinished.md) | minor | 0.3.0 |
-| [A signal does not end a shuffle to S3 while its issuer of keys is silent](outputs/signal-waits-for-a-silent-issuer.md) | minor | open |
 | [A killed run with the same seed locks out a finished folder's own command](outputs/same-seed-locks-out-a-finished-folder.md) | minor | open |
 | [After a restore, a repeated shuffle fails on its own withheld dataset](outputs/shuffle-fails-on-its-withheld-dataset.md) | minor | open |
+| [A signal does not end a shuffle to S3 while its issuer of keys is silent](outputs/signal-waits-for-a-silent-issuer.md) | minor | open |
 | [A full worker fell silent while it borrowed dictionaries slowly (partly open)](outputs/slow-borrowing-silences-a-worker.md) | minor | open |
 | [A slow holder was asked four times for everything](outputs/slow-holder-is-asked-four-times.md) | minor | 0.3.0 |
 | [A slow sole holder never led to a rebuild](outputs/slow-sole-holder.md) | minor | 0.4.0 |

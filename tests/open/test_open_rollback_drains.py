@@ -7,10 +7,19 @@ from test_rollbacks import put_back, save
 
 from harness import add_team, wait_until
 
-BUG = open_bug("the old metadata's `restore/drain/` entry outranks the workers' undrain")
 
-
-@pytest.mark.parametrize("drain_is_older", [pytest.param(True, marks=BUG), False])
+@pytest.mark.parametrize(
+    "drain_is_older",
+    [
+        pytest.param(
+            True,
+            marks=open_bug(
+                "the old metadata's `restore/drain/` entry outranks the workers' undrain"
+            ),
+        ),
+        False,
+    ],
+)
 def test_a_rollback_undoes_no_undrain(start_cluster, tmp_path, drain_is_older):
     cluster = start_cluster(workers=2, coordinators=1)
     add_team(cluster, "a")

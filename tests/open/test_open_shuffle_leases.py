@@ -10,10 +10,17 @@ from restoring import lose_metadata
 from harness import wait_until, write_records
 
 RECORDS = [b"%d\n" % number for number in range(5000)]
-WITHHELD = open_bug("a dataset that is withheld is taken for usable, and not replaced")
 
 
-@pytest.mark.parametrize("is_back", [pytest.param(True, marks=WITHHELD), False])
+@pytest.mark.parametrize(
+    "is_back",
+    [
+        pytest.param(
+            True, marks=open_bug("a dataset that is withheld is taken for usable, and not replaced")
+        ),
+        False,
+    ],
+)
 def test_a_shuffle_is_repeated_after_a_restore(start_cluster, tmp_path, is_back):
     cluster = start_cluster(workers=1, coordinators=1)
     path, pipe = write_records(tmp_path / "a.txt", RECORDS), tmp_path / "b.txt"

@@ -7,10 +7,16 @@ from test_repeated_cluster_shuffles import held_request
 
 from harness import wait_until
 
-BUG = open_bug("JobOfFolder compares only seeds once the folder has a manifest")
 
-
-@pytest.mark.parametrize("is_killed", [pytest.param(True, marks=BUG), False])
+@pytest.mark.parametrize(
+    "is_killed",
+    [
+        pytest.param(
+            True, marks=open_bug("JobOfFolder compares only seeds once the folder has a manifest")
+        ),
+        False,
+    ],
+)
 def test_a_killed_run_of_other_inputs_does_not_lock_out_a_finished_folders_own(
     s3_cluster, proxy, bucket, is_killed
 ):
