@@ -21,10 +21,18 @@ BINARY = Path(os.environ.get("ESHUF_BINARY", ROOT / "build" / "eshuf")).resolve(
 PATIENCE_S = 600  # Only ends a test that hangs. No test asserts a speed.
 
 
+def _look(condition):
+    """`glob` raises if a folder is deleted while it lists, and that look then shows nothing."""
+    try:
+        return condition()
+    except FileNotFoundError:
+        return None
+
+
 def wait_until(condition, what):
     """Returns the first true value of `condition()`."""
     deadline = time.monotonic() + PATIENCE_S
-    while not (value := condition()):
+    while not (value := _look(condition)):
         assert time.monotonic() < deadline, f"gave up waiting until {what}"
         time.sleep(0.005)
     return value

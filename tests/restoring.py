@@ -41,3 +41,14 @@ def restore_and_confirm(cluster, backup):
 
 def drained(cluster):
     return [worker["name"] for worker in cluster.json("workers")["workers"] if worker["draining"]]
+
+
+def save(folders, snapshot):
+    for number, folder in enumerate(folders):
+        shutil.copytree(folder, snapshot / str(number))
+
+
+def put_back(folders, snapshot):
+    for number, folder in enumerate(folders):
+        shutil.rmtree(folder)
+        (snapshot / str(number)).rename(folder)

@@ -864,6 +864,7 @@
 | [The checker accepted any expiry once a clock had been set](tests/expiry-unchecked-under-clock-faults.md) | minor | 0.3.0 |
 | [A fault test failed when its load happened to make no early read](tests/fault-test-without-an-early-read.md) | minor | 0.3.0 |
 | [A test failed when a process came back to its file](tests/fixture-made-twice.md) | minor | 0.3.0 |
+| [A wait failed because a folder went while it was listed](tests/glob-raises-in-a-wait.md) | minor | 0.6.0 |
 | [The test of joint positions never ran on a cluster's orders](tests/joint-positions-untested-on-cluster.md) | minor | 0.3.0 |
 | [The last checks of a trial got one try each](tests/last-checks-get-one-try.md) | minor | 0.6.0 |
 | [The simulator forbade copies that a job is meant to make](tests/mass-loss-forbids-guarded-segments.md) | minor | 0.6.0 |

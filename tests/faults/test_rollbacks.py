@@ -7,7 +7,7 @@ import time
 import pytest
 from nodes import etcd_has, etcd_put, voters
 from open_bugs import within
-from restoring import confirm_teams, drained, lose_metadata, lose_metadata_while_off
+from restoring import confirm_teams, drained, lose_metadata, lose_metadata_while_off, put_back, save
 
 from harness import Process, add_team, logged, wait_until, write_records
 
@@ -20,17 +20,6 @@ def first_answer(ask):
     answers = set()
     wait_until(lambda: answers.add(ask()) or answers != {503}, "the cluster answers")
     return (answers - {503}).pop()
-
-
-def save(folders, snapshot):
-    for number, folder in enumerate(folders):
-        shutil.copytree(folder, snapshot / str(number))
-
-
-def put_back(folders, snapshot):
-    for number, folder in enumerate(folders):
-        shutil.rmtree(folder)
-        (snapshot / str(number)).rename(folder)
 
 
 def signed_addresses(cluster, job):

@@ -2,8 +2,7 @@
 
 import pytest
 from open_bugs import open_bug, the_bug, within
-from restoring import drained
-from test_rollbacks import put_back, save
+from restoring import drained, put_back, save
 
 from harness import add_team, wait_until
 

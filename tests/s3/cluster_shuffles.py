@@ -1,6 +1,8 @@
 """A `shuffle --cluster` from a bucket to the same bucket, and what it leaves on the cluster."""
 
+import contextlib
 import gzip
+import threading
 
 from s3_objects import is_put, lines
 from s3_server import hold
@@ -44,3 +46,20 @@ def stop_after_some_shards(cluster, proxy, bucket, shuffle, **options):
     proxy.meddle = meddle
     cluster.fail(*shuffle, **options)
     proxy.meddle = lambda request: None
+
+
+@contextlib.contextmanager
+def held_request(proxy, matches):
+    """Keeps back the requests that match, until the block ends. Gives the event of the first."""
+    arrived, released = threading.Event(), threading.Event()
+
+    def meddle(request):
+        if not released.is_set() and matches(request):
+            arrived.set()
+            hold(proxy, released.is_set)
+
+    proxy.meddle = meddle
+    try:
+        yield arrived
+    finally:
+        released.set()

@@ -1,37 +1,24 @@
 """`shuffle --cluster` when it is stopped, repeated or doubled."""
 
-import contextlib
 import itertools
 import os
 import signal
 import subprocess
-import threading
 import time
 
 import pytest
-from cluster_shuffles import RECORDS, command, holdings, put_input, stop_after_some_shards
+from cluster_shuffles import (
+    RECORDS,
+    command,
+    held_request,
+    holdings,
+    put_input,
+    stop_after_some_shards,
+)
 from open_bugs import within
 from s3_objects import is_put, lines
-from s3_server import hold
 
 from harness import PATIENCE_S, Team, assert_output, wait_until, write_records
-
-
-@contextlib.contextmanager
-def held_request(proxy, matches):
-    """Keeps back the requests that match, until the block ends. Gives the event of the first."""
-    arrived, released = threading.Event(), threading.Event()
-
-    def meddle(request):
-        if not released.is_set() and matches(request):
-            arrived.set()
-            hold(proxy, released.is_set)
-
-    proxy.meddle = meddle
-    try:
-        yield arrived
-    finally:
-        released.set()
 
 
 def mixture(bucket):

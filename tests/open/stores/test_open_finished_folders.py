@@ -1,9 +1,8 @@
 """A finished folder takes any job with its seed for the one that wrote it."""
 
 import pytest
-from cluster_shuffles import RECORDS, command, holdings, put_input
+from cluster_shuffles import RECORDS, command, held_request, holdings, put_input
 from open_bugs import open_bug, the_bug
-from test_repeated_cluster_shuffles import held_request
 
 from harness import wait_until
 
